@@ -116,10 +116,12 @@ class Cluster(Pool):
     """A cluster on this machine, which runs inside a `with` block.
 
     Its jobs stay in `dir`. They can be read after the block, and unfinished ones go on in the next.
-    `spot` adds so many spot hosts.
+    `spot` adds so many spot hosts. By default the pool keeps those that it had.
     """
 
-    def __init__(self, dir: Path, hosts: int = 4, *, spot: int = 0, data_roots: Sequence[Path] = ()) -> None:
+    def __init__(
+        self, dir: Path, hosts: int = 4, *, spot: int | None = None, data_roots: Sequence[Path] = ()
+    ) -> None:
         super().__init__(dir)
         self._flags = [*options(hosts=hosts, spot=spot), *(f"--data-root={root}" for root in data_roots)]
 

@@ -33,3 +33,4 @@
 | [N991, N992](n991-n992-a-run-in-a-pools-folder.md) | `trimtab run` in a pool's folder dropped its data roots, and did not archive its last step. |
 | [N1002](n1002-a-renewed-certificate-for-etcd-was-never-read.md) | A renewed certificate for etcd was never read. |
 | [N1062](n1062-hard-links-to-a-moved-original.md) | A copy of hard links started once its original had been moved. |
+| [UP5, SU9](up5-su9-the-disks-of-spot-hosts.md) | The disks of a local pool's spot hosts were left unread or forgotten. |

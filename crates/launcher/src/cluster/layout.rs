@@ -63,6 +63,9 @@ pub struct Layout {
     /// The hosts below that number that are not started, since they train nothing and have never run or have been released.
     #[serde(skip)]
     pub left_out: BTreeSet<usize>,
+    /// The spot hosts that have a folder which they would find again. They are started even if they are to train nothing.
+    #[serde(skip)]
+    pub spot_disks: BTreeSet<usize>,
     /// Each process's first port, so that addresses outlast a restart.
     pub ports: BTreeMap<String, u16>,
 }
@@ -93,7 +96,14 @@ impl Layout {
         layout.disks = layout.disks.max(disks_in(&folder.hosts()));
         legacy::convert_layout(folder, format, &mut layout);
         layout.leave_out_hosts_without_disks(folder);
+        layout.find_spot_disks(folder);
         Ok(layout)
+    }
+
+    /// A backend starts a spot host on any machine, so a folder on a machine's own disk does not count there.
+    fn find_spot_disks(&mut self, folder: &Folder) {
+        let are_in_reach = self.is_local(Role::Spot) || self.settings.host_disks.is_none();
+        self.spot_disks = numbers_in(&self.host_folders(folder), 'p').filter(|_| are_in_reach).collect();
     }
 
     /// A backend may never place such a host, and the pool would then wait for it at every start.
@@ -254,6 +264,7 @@ impl Layout {
         let disks = self.disks.max(settings.hosts).max(outside).max(disks_in(&folder.presences()));
         let mut next = Self { disks, settings, ..self.with_lifetime(lifetime) };
         next.leave_out_hosts_without_disks(folder);
+        next.find_spot_disks(folder);
         next.disks = next.indices(Role::Host).max().map_or(0, |last| last + 1);
         next.left_out.retain(|index| *index < next.disks);
 
@@ -317,6 +328,8 @@ impl Layout {
         same_otherwise
             && self.lifetime == next.lifetime
             && self.settings.spot <= next.settings.spot
+            // A host that only serves its disk must restart in order to train.
+            && self.spot_disks.range(self.settings.spot..next.settings.spot).next().is_none()
             && (adds_hosts || next.settings.hosts == self.settings.hosts)
     }
 
@@ -368,9 +381,14 @@ fn listed_host_folders(folder: &Folder) -> Option<PathBuf> {
 
 /// One more than the highest number among the hosts' folders, or their presence files.
 fn disks_in(hosts: &Path) -> usize {
-    let number = |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix('h')?.parse::<u16>().ok();
-    let numbers = fs::read_dir(hosts).into_iter().flatten().flatten().filter_map(number);
-    numbers.max().map_or(0, |highest| usize::from(highest) + 1)
+    numbers_in(hosts, 'h').max().map_or(0, |highest| highest + 1)
+}
+
+/// The numbers that follow `letter` in the names of a folder's entries.
+fn numbers_in(hosts: &Path, letter: char) -> impl Iterator<Item = usize> + use<> {
+    let number =
+        move |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(letter)?.parse::<u16>().ok();
+    fs::read_dir(hosts).into_iter().flatten().flatten().filter_map(number).map(usize::from)
 }
 
 /// Where a program is on PATH.

@@ -98,15 +98,22 @@ impl Layout {
 
     /// The numbers of the processes with this role that are started.
     pub fn indices(&self, role: Role) -> impl Iterator<Item = usize> {
-        (0..self.count(role)).filter(move |index| role != Role::Host || !self.left_out.contains(index))
+        (0..self.count(role)).filter(move |index| match role {
+            Role::Host => !self.left_out.contains(index),
+            Role::Spot => *index < self.spot_trainers() || self.spot_disks.contains(index),
+            Role::Server | Role::Etcd => true,
+        })
+    }
+
+    fn spot_trainers(&self) -> usize {
+        if self.lifetime == Lifetime::UntilDown { self.settings.spot } else { 0 }
     }
 
     /// One more than the highest number of a process with this role.
     pub fn count(&self, role: Role) -> usize {
         match (role, self.store()) {
             (Role::Host, _) => self.disks,
-            (Role::Spot, _) if self.lifetime == Lifetime::UntilDown => self.settings.spot,
-            (Role::Spot, _) => 0,
+            (Role::Spot, _) => self.spot_trainers().max(self.spot_disks.last().map_or(0, |last| last + 1)),
             (Role::Server, Store::Embedded) => 1,
             (Role::Server, _) => 2,
             (Role::Etcd, Store::Etcd) => 3,
@@ -194,7 +201,7 @@ impl Layout {
     }
 
     fn trainer_count(&self) -> usize {
-        (self.settings.hosts + self.count(Role::Spot)).max(1)
+        (self.settings.hosts + self.spot_trainers()).max(1)
     }
 
     fn host_flags(&self, role: Role, index: usize, machine: &Machine, argv: &mut Argv) {
@@ -231,7 +238,8 @@ impl Layout {
             "--yield-machine",
             is_stable && self.settings.host_disks.is_some() && !self.is_local(role),
         );
-        argv.switch("--storage-only", is_stable && index >= self.settings.hosts);
+        let trainers = if is_stable { self.settings.hosts } else { self.spot_trainers() };
+        argv.switch("--storage-only", index >= trainers);
         argv.0.extend(self.settings.local.encryption.flag().map(Into::into));
     }
 
