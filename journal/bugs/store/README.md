@@ -66,3 +66,6 @@
 | [S9, A5](s9-a5-one-old-disk.md) | One old disk and one absent host showed an earlier step. |
 | [S10](s10-another-saved-at.md) | A shown step was computed again and got another record. |
 | [S12](s12-cancel-while-in-doubt.md) | A job that was cancelled while it waited for a holder had no status for good. |
+| [SV11, OR3](sv11-or3-drained-voters.md) | `drain` released voters that the pool needed. |
+| [OR19](or19-a-rack-that-dies-by-degrees.md) | A rack whose hosts died a moment apart took the majority with it. |
+| [OR16](or16-a-forgotten-spot-host.md) | Forgetting a spot host lowered `--expect-hosts`. |

@@ -53,7 +53,11 @@ impl Leader {
 
     /// Forgets a host that is gone for good, so that no new leader waits for it.
     pub async fn forget(&self, id: &HostId) -> Result<(), LeaderError> {
-        if !self.term.state().forgotten.contains_key(id) {
+        let is_repeated = {
+            let state = self.term.state();
+            state.forgotten.contains_key(id) || state.forgotten_spot_hosts.contains(id)
+        };
+        if !is_repeated {
             self.check_has_host(id)?;
         }
         // A host that has just been stopped may not have been missed yet.

@@ -23,6 +23,7 @@ pub(super) const TOO_FEW_DISKS: &str = "too few hosts could store the last chang
                                         room on their disks, or forget those that are gone for good";
 const RESTATED: &str = "data was lost: no host has its newest submission, so settings that were changed may be as before; \
                         submit it again";
+const VOTE_IS_NEEDED: &str = "the hosts that stay are no majority without it; start those that are down, or forget those that are gone for good";
 const NO_STABLE_HOST: &str = "it needs a stable host with room for a copy of its steps, and none is there; start a host \
                               without --spot";
 const NAMED_PEERS_MAX: usize = 4;
@@ -329,8 +330,10 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
     let is_current = state.register.has_quorum();
     // An order of this term outranks any that the leader has yet to find.
     let is_known = is_current || host.has_drain_order && host.draining;
-    let drain_waits = (host.draining && !host.drained)
+    let is_released = host.drained && !state.needs_vote_of(id);
+    let drain_waits = (host.draining && !is_released)
         .then(|| match state.is_last_stable_host(id) {
+            _ if host.drained => Some(VOTE_IS_NEEDED.into()),
             true => Some("only spot hosts would stay; start a host without --spot".into()),
             false => job_that_holds_up_drains(state),
         })
@@ -339,7 +342,7 @@ pub(crate) fn host(state: &State, id: &HostId) -> HostView {
     let state = match session {
         None if !is_known => HostState::Down,
         _ if !is_known => HostState::Unconfirmed,
-        _ if host.drained => HostState::Drained,
+        _ if is_released => HostState::Drained,
         None => HostState::Down,
         _ if host.is_leaving() => HostState::Draining,
         _ if quarantined_for.is_some() => HostState::Quarantined,

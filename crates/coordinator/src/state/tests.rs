@@ -249,6 +249,18 @@ fn a_repair_pass_does_not_call_a_host_drained_that_was_back_in_the_pool_for_a_pa
     assert!(state.hosts[&a].drained);
 }
 
+#[test]
+fn a_forgotten_spot_host_is_not_one_of_those_that_were_expected() {
+    let mut state = pool();
+    state.expected_hosts = 3;
+    state.hosts.get_mut(&host("c")).unwrap().session.as_mut().unwrap().info.is_spot = true;
+    for (name, number, expected) in [("c", 2, 3), ("c", 2, 3), ("b", 1, 2)] {
+        state.handle(Event::Left(&host(name), number, Instant::now()));
+        state.handle(Event::Forget(&host(name)));
+        assert_eq!(state.hosts_expected(), expected);
+    }
+}
+
 /// Another leader may have adopted the next step during the lapse, in a store that has forgotten it.
 #[test]
 fn after_a_lapse_a_job_without_hosts_is_hidden_until_a_later_pass_has_fenced_it() {

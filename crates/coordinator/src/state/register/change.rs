@@ -226,6 +226,7 @@ impl State {
                 (register.news_spread, register.is_spread) = (news, register.is_spread || was_written);
                 if was_written {
                     let mut sets = register.head.voters();
+                    register.next_leaders_voters.clone_from(&sets);
                     // A change of the voters is complete only with the next revision.
                     register.news += u64::from(sets.len() > 1);
                     register.voters = Vec::from_iter(sets.pop());
@@ -263,8 +264,14 @@ impl State {
     /// Forgets a host that is gone for good, unless it has just come back.
     pub fn forget(&mut self, id: &HostId) {
         if self.hosts.get(id).is_none_or(|host| host.session.is_none()) {
-            self.hosts.remove(id);
-            self.forgotten.insert(id.clone(), self.register.head.number);
+            let is_spot =
+                self.hosts.remove(id).map_or(self.forgotten_spot_hosts.contains(id), |host| host.is_spot());
+            if is_spot {
+                self.forgotten_spot_hosts.insert(id.clone());
+                self.end_spot_drain(id);
+            } else {
+                self.forgotten.insert(id.clone(), self.register.head.number);
+            }
         }
         self.order([Order::Announce, Order::Repair]);
     }

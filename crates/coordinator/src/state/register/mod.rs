@@ -67,6 +67,8 @@ pub(crate) struct Register {
     pub head: Revision,
     /// The last of the newest revision that this term has confirmed, or until then all of the one that it began with.
     voters: Vec<Voters>,
+    /// All of that revision, since the next leader cannot tell whether a change of them was confirmed.
+    next_leaders_voters: Vec<Voters>,
     /// Every job that the head lists, once its checkpoint has been read.
     listed: JobList,
     /// The checkpoint of the head, once it has been read, and a later one for the next revision.
@@ -349,6 +351,7 @@ impl Register {
         self.import_steps.clone_from(&revision.import_steps);
         (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
         (self.voters, self.one_of_two_will_do) = (revision.voters(), false);
+        self.next_leaders_voters.clone_from(&self.voters);
         self.set_head(revision);
     }
 

@@ -4,6 +4,7 @@
 //! - Any two majorities of the same voters share a host. A leader confirms only with a majority, and takes over or answers
 //!   only while the hosts that it lacks could confirm nothing.
 //! - As in Raft's joint consensus, a revision that changes the voters needs a majority of the old ones and of the new.
+//! - A drained host is released only while the present hosts that stay are a majority.
 //! - A forgotten host counts on neither side. Spot hosts are never listed.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -23,9 +24,12 @@ pub(crate) struct Voters(pub BTreeSet<HostId>);
 /// A stable host, as far as its vote depends on it.
 struct Candidate<'a> {
     id: &'a HostId,
-    /// `None` if it is away.
+    /// `None` if this leader has never seen it.
     domain: Option<&'a str>,
+    is_present: bool,
     is_draining: bool,
+    /// Whether no job or file needs it any more.
+    is_drained: bool,
 }
 
 impl Voters {
@@ -52,19 +56,25 @@ impl Voters {
     /// Every host that is not draining, less the absent ones whose places new hosts have taken.
     fn next(&self, hosts: &[Candidate<'_>]) -> Self {
         let old = &self.0;
-        let (present, absent): (Vec<_>, Vec<_>) = hosts.iter().partition(|it| it.domain.is_some());
+        let (present, absent): (Vec<_>, Vec<_>) = hosts.iter().partition(|it| it.is_present);
         let (draining, mut next): (Vec<_>, Vec<_>) = present.into_iter().partition(|it| it.is_draining);
         let (drained, missed): (Vec<_>, Vec<_>) =
             absent.into_iter().filter(|it| old.contains(it.id)).partition(|it| it.is_draining);
-        if missed.is_empty() {
-            limit_largest_domain(&mut next);
-        }
         let newcomers = next.iter().filter(|it| !old.contains(it.id)).count();
         next.extend(missed.into_iter().skip(newcomers));
+        if next.iter().all(|it| it.domain.is_some()) {
+            limit_largest_domain(&mut next);
+        }
         // Otherwise it would matter which host is lost next.
         let could_tie = next.len() > VOTERS_MIN && next.len().is_multiple_of(2);
-        next.pop_if(|it| could_tie && it.domain.is_none());
-        next.extend(draining.into_iter().chain(drained).take(VOTERS_MIN.saturating_sub(next.len())));
+        next.pop_if(|it| could_tie && !it.is_present);
+        let mut leaving = Vec::from_iter(draining.into_iter().chain(drained));
+        if let [last] = next[..] {
+            // One host is a majority only of itself, so the others vote until the first of them is to be switched off.
+            let is_alone = last.is_present && leaving.iter().any(|it| it.is_present && it.is_drained);
+            leaving.retain(|it| old.contains(it.id) && !is_alone);
+        }
+        next.extend(leaving.into_iter().take(VOTERS_MIN.saturating_sub(next.len())));
         Self(next.into_iter().map(|it| it.id.clone()).collect())
     }
 }
@@ -105,8 +115,11 @@ impl State {
 
     /// The sets of voters that may be in force. There is one, unless the last leader may have left a change half done.
     pub fn voters(&self) -> Vec<Voters> {
-        let is_stable = |id: &HostId| self.hosts.get(id).is_some_and(|host| !host.is_spot());
-        self.register.voters.iter().filter_map(|it| it.among(is_stable)).collect()
+        self.register.voters.iter().filter_map(|it| it.among(|id| self.is_stable(id))).collect()
+    }
+
+    fn is_stable(&self, id: &HostId) -> bool {
+        self.hosts.get(id).is_some_and(|host| !host.is_spot())
     }
 
     /// Whether a leader could take over with the hosts that it `has`.
@@ -124,12 +137,31 @@ impl State {
         Some(voters.0.into_iter().filter(is_missing).collect())
     }
 
+    /// Whether this draining host must stay for its vote. A pool of which no stable host stays has no majority to keep.
+    pub fn needs_vote_of(&self, id: &HostId) -> bool {
+        let stays = |id: &HostId| self.session(id).is_some() && !self.hosts[id].draining;
+        let mut sets =
+            self.register.next_leaders_voters.iter().filter_map(|it| it.among(|id| self.is_stable(id)));
+        self.session(id).is_some()
+            && self.stable_hosts().any(|(_, host)| !host.draining)
+            && sets.any(|voters| voters.0.contains(id) && !voters.is_majority(stays))
+    }
+
     /// Gives the next revision the voters that are in force, and then those that suit the pool as it is now.
     pub(super) fn add_voters(&self, revision: &mut Revision) {
-        let hosts = Vec::from_iter(self.stable_hosts().map(|(id, host)| Candidate {
-            id,
-            domain: host.session.as_ref().map(|it| it.info.domain.as_str()),
-            is_draining: host.draining,
+        let hosts = Vec::from_iter(self.stable_hosts().map(|(id, host)| {
+            Candidate {
+                id,
+                domain: host
+                    .session
+                    .as_ref()
+                    .map(|it| &it.info)
+                    .or(host.lost_info.as_ref())
+                    .map(|it| it.domain.as_str()),
+                is_present: host.session.is_some(),
+                is_draining: host.draining,
+                is_drained: host.drained,
+            }
         }));
         revision.one_of_two_will_do = hosts.len() < self.hosts.len()
             || self.register.head.one_of_two_will_do && !revision.away.is_empty();
@@ -157,12 +189,15 @@ mod tests {
     }
 
     /// `domains` has a character for each of the hosts a, b, c and so on, which is `-` for one that is away.
+    /// Those of the `draining` that are drained are in capitals.
     fn next(old: &str, domains: &str, draining: &str) -> String {
         let ids = voters(&"abcdefgh"[..domains.len()]).0;
         let hosts = Vec::from_iter(ids.iter().enumerate().map(|(at, id)| Candidate {
             id,
             domain: Some(&domains[at..=at]).filter(|&it| it != "-"),
-            is_draining: draining.contains(id.as_str()),
+            is_present: &domains[at..=at] != "-",
+            is_draining: draining.to_lowercase().contains(id.as_str()),
+            is_drained: draining.contains(&id.as_str().to_uppercase()),
         }));
         voters(old).next(&hosts).0.iter().map(HostId::as_str).collect()
     }
@@ -197,11 +232,24 @@ mod tests {
     }
 
     #[test]
+    fn the_last_host_that_stays_votes_alone_once_another_is_drained() {
+        assert_eq!(next("abc", "111", "bc"), "abc");
+        assert_eq!(next("abc", "111", "Bc"), "a");
+        assert_eq!(next("a", "111", "bc"), "a");
+        assert_eq!(next("abc", "-11", "BC"), "abc");
+    }
+
+    #[test]
     fn no_rack_of_three_has_half_of_the_votes() {
         assert_eq!(next("abcd", "1123", ""), "acd");
         assert_eq!(next("abcdefgh", "11111233", ""), "abfgh");
         assert_eq!(next("abfgh", "11111233", ""), "abfgh");
         assert_eq!(next("abcd", "1112", ""), "abcd");
+    }
+
+    #[test]
+    fn nor_has_it_when_its_other_hosts_take_the_place_of_its_voter() {
+        assert_eq!(next("aef", "-11123", ""), "bef");
     }
 
     #[test]
