@@ -266,9 +266,9 @@ pub struct SaveConfig {
     /// Hosts that hold each part of a step before it counts as saved.
     pub copies: usize,
     /// The job stalls while the hosts that could keep its copies are in fewer racks than this.
-    // No saved step is then lost with one rack, even just after another has returned. It is off because a pool of one rack
-    // could run nothing, and one of two would stand still whenever either is away. Set it to 2 where racks are lost with
-    // their disks. See journal/decisions/saving/repair-at-once.md.
+    // No saved step is then lost with one rack, even just after another has returned. The leader's default is 2 with three
+    // racks or more, and otherwise 1, since a pool of two would stand still whenever either is away. Set it to 2 there if racks
+    // are lost with their disks. See journal/decisions/saving/repair-at-once.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_racks: Option<usize>,
     /// Save every step that is a multiple of this, every kept step, and the last.

@@ -82,3 +82,4 @@
 | [SU3](su3-a-drain-of-the-last-rack.md) | `drain` ignored `save.min_racks`. |
 | [SV13, AR16](sv13-ar16-each-spot-host-counted.md) | The log and `verify` called a job whole while `status` counted a missing copy. |
 | [SU4](su4-a-scrubber-that-starts-over.md) | The scrubber never reached the last files of a host that kept restarting. |
+| [E1](e1-steps-in-one-rack-of-three.md) | A pool of three racks confirmed steps in one rack alone. |

@@ -176,7 +176,7 @@ pub(crate) fn job(state: &State, id: &JobId, trainers: &BTreeSet<&HostId>) -> Op
         DesiredState::Cancel | DesiredState::DeleteOnceArchived => (JobState::Cancelled, lost()),
         DesiredState::Pause => (JobState::Paused, lost()),
         DesiredState::Run if live.is_unwitnessed => (JobState::Stalled, lost()),
-        DesiredState::Run => match lack_of_racks(state, id, Instant::now()) {
+        DesiredState::Run => match lack_of_racks(state, id) {
             Some(why) if live.blocked.is_none() => (JobState::Stalled, Some(why)),
             _ => state_of_a_runnable_job(state, entry, trainers),
         },

@@ -2,7 +2,7 @@
 //!
 //! Invariant: any fault ends it, and unsaved work is then dropped and computed again. For planned changes see `wind_down`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -131,7 +131,13 @@ impl Plan {
             let unlisted = restored.inventory.unanswered.clone();
             return Err(if unlisted.is_empty() { Ending::Dismissed } else { Ending::Unlisted(unlisted) });
         }
-        let min_racks = restored.record.submission.job.spec.save.min_racks.unwrap_or(1);
+        let min_racks = state.min_racks(&restored.record.submission.job.spec);
+        // A host that is slow, or in backoff, is the last resort for a rack.
+        let mut racks = BTreeSet::from_iter(hosts.iter().map(|host| &host.domain));
+        for spare in spare_holders(state, &id.job, now) {
+            let host = restored.inventory.host(&spare.id);
+            hosts.extend(host.filter(|host| racks.len() < min_racks && racks.insert(&host.domain)));
+        }
         if let Some(why) = too_few_racks(hosts.iter().map(|host| &host.domain), min_racks) {
             return Err(Ending::Unformed(why));
         }

@@ -175,7 +175,7 @@ fn ready_hosts(live: &Live, target: &[HostId], in_use: &BTreeSet<HostId>) -> Vec
 fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {
     let (mut claims, stable) = (Vec::new(), Vec::from_iter(stable_holders(state).cloned()));
     let lack_racks =
-        BTreeSet::from_iter(state.jobs.keys().filter(|id| lack_of_racks(state, id, now).is_some()).cloned());
+        BTreeSet::from_iter(state.jobs.keys().filter(|id| lack_of_racks(state, id).is_some()).cloned());
     for (id, entry) in &mut state.jobs {
         let (may_run, record, live) = (entry.may_run(now), &entry.record, &mut entry.live);
         live.avoid.retain(|_, (until, _)| now < *until);

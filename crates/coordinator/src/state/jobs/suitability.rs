@@ -59,19 +59,24 @@ pub(crate) fn spare_holders(state: &State, job: &JobId, now: Instant) -> Vec<Off
 }
 
 /// Why the job must not save a step now, if the hosts that it has and the spares that it would take are in too few racks.
-pub(crate) fn lack_of_racks(state: &State, job: &JobId, now: Instant) -> Option<String> {
+pub(crate) fn lack_of_racks(state: &State, job: &JobId) -> Option<String> {
     let JobEntry { record, live } = &state.jobs[job];
-    let wanted = record.submission.job.spec.save.min_racks.filter(|_| record.wants_hosts())?;
-    let mut spares = spare_holders(state, job, now);
-    spares.retain(|spare| spare.backoff.is_none() && !is_too_slow_to_hold(state, job, &spare.id));
-    let holders = spares.iter().map(|spare| &spare.id).chain(&live.grant);
+    let wanted =
+        record.wants_hosts().then(|| state.min_racks(&record.submission.job.spec)).filter(|&it| it > 1)?;
+    let is_spare = |id: &&HostId| may_hold_copies(state, id) && !live.full_disks.has(id);
+    let holders = state.hosts.keys().filter(is_spare).chain(&live.grant);
     too_few_racks(holders.filter_map(|id| Some(&state.session(id)?.info.domain)), wanted)
 }
 
 /// What to say if holders in these failure `domains` are not enough for `save.min_racks`.
-pub(super) fn too_few_racks<'a>(domains: impl Iterator<Item = &'a String>, wanted: usize) -> Option<String> {
-    let found = BTreeSet::from_iter(domains).len();
-    (found < wanted).then(|| {
+pub(super) fn too_few_racks<'a>(
+    mut domains: impl Iterator<Item = &'a String>,
+    wanted: usize,
+) -> Option<String> {
+    let mut racks = BTreeSet::new();
+    let are_enough = domains.any(|domain| racks.insert(domain) && racks.len() >= wanted);
+    let found = racks.len();
+    (!are_enough).then(|| {
         format!(
             "it needs hosts in {wanted} racks (save.min_racks), and those that can keep its copies are in {found}; start a \
              host in another rack, or submit it again with a lower save.min_racks"

@@ -408,6 +408,7 @@ impl State {
             away,
             draining,
             drain_orders_ms,
+            racks: self.racks().into_iter().map(|(rack, id)| (id.clone(), rack.clone())).collect(),
             ..self.register.draft(term_id, &records(&self.jobs))
         };
         self.add_voters(&mut revision);

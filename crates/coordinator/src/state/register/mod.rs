@@ -16,6 +16,7 @@ mod change;
 pub(crate) mod drains;
 pub(crate) mod job_list;
 pub(crate) mod quarantine;
+mod racks;
 pub(crate) mod revision;
 mod run;
 mod staleness;
