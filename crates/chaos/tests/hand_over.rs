@@ -7,6 +7,7 @@ use rayon::prelude::*;
 use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator, Waste};
 use trimtab_checkpoint::sabotage::{Bug, plant};
+use trimtab_coordinator::JobState;
 
 const NOTICE_MS: u64 = 25_000;
 /// Two groups of two hosts, with rerouting.
@@ -48,6 +49,8 @@ fn waste_of(seed: u64, save_every: u64, script: impl FnOnce(&mut Scripted<'_>)) 
         await_steps(cluster, 4);
         waste = cluster.take_waste();
         cluster.verify("job");
+        let last_step = cluster.committed_step();
+        cluster.wait_until("a client has read that step", |it| digests(it).into_keys().max() >= last_step);
         assert!(
             digests(cluster).len() >= 8
                 && digests(cluster).iter().all(|(step, digest)| clean[step] == *digest)
@@ -127,6 +130,36 @@ fn a_mildly_slow_host_is_replaced_between_two_steps() {
         await_hosts(cluster, "h0 h1 h3 h4");
     });
     assert_eq!(waste, Waste::default());
+}
+
+#[test]
+fn a_join_discards_nothing_of_a_step_that_is_overdue() {
+    let waste = waste_of(0, 1, |cluster| {
+        stop_with_notice(cluster, &[3, SPARE]);
+        await_steps(cluster, 4);
+        await_a_stall(cluster, 3);
+        cluster.revive(3);
+        await_hosts(cluster, "h0 h1 h2 h3");
+    });
+    assert_eq!(waste, Waste::default());
+}
+
+#[test]
+fn nor_does_a_notice_that_outlasts_such_a_step() {
+    let waste = waste_of(0, 1, |cluster| {
+        await_a_stall(cluster, 4);
+        assert!(cluster.give_notice(3, 300_000));
+        await_hosts(cluster, "h0 h1 h2 h4");
+    });
+    assert_eq!(waste, Waste::default());
+}
+
+/// Has the first so many `hosts` take long alike over one part of a step.
+fn await_a_stall(cluster: &mut Scripted<'_>, hosts: usize) {
+    let ailment = Ailment::SlowProcessor { times: 200 };
+    (0..hosts).for_each(|host| _ = cluster.set_ailing(host, ailment, true));
+    cluster.wait_until("it stalls", |it| it.job("job").unwrap().state == JobState::Stalled);
+    (0..hosts).for_each(|host| _ = cluster.set_ailing(host, ailment, false));
 }
 
 /// How many messages the hosts send or get when one of them is replaced.

@@ -34,3 +34,4 @@
 | [N1002](n1002-a-renewed-certificate-for-etcd-was-never-read.md) | A renewed certificate for etcd was never read. |
 | [N1062](n1062-hard-links-to-a-moved-original.md) | A copy of hard links started once its original had been moved. |
 | [UP5, SU9](up5-su9-the-disks-of-spot-hosts.md) | The disks of a local pool's spot hosts were left unread or forgotten. |
+| [EX17, SU12](ex17-su12-sigterm-to-every-process.md) | SIGTERM to every process of a run saved nothing. |

@@ -83,3 +83,4 @@
 | [SV13, AR16](sv13-ar16-each-spot-host-counted.md) | The log and `verify` called a job whole while `status` counted a missing copy. |
 | [SU4](su4-a-scrubber-that-starts-over.md) | The scrubber never reached the last files of a host that kept restarting. |
 | [E1](e1-steps-in-one-rack-of-three.md) | A pool of three racks confirmed steps in one rack alone. |
+| [E10](e10-one-copy-for-good.md) | A job that was restored on one host kept one copy after others had joined. |

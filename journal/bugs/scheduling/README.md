@@ -53,3 +53,5 @@
 | [CL17, RN22, RN27](cl17-rn22-rn27-sets-were-not-probed.md) | A job with one of `eval.sets` on a hung mount kept taking other jobs' hosts. |
 | [SU19](su19-submitted-again-and-again.md) | A user who kept submitting a job again kept the pool. |
 | [Successor](a-successor-replaced-as-it-begins.md) | A successor was replaced just as it began, and the job restarted. |
+| [SV6, OR2](sv6-or2-a-resize-discards-steps.md) | Submitting a job again discarded all steps since its last save. |
+| [OR24](or24-a-join-discards-steps.md) | The first host of a second rack discarded all unsaved steps when it joined. |

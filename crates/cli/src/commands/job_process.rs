@@ -22,13 +22,13 @@ pub fn program(memory_limit_bytes: u64, folder: PathBuf, capacity_bytes: Option<
         // By this name the program can be run even after an upgrade has replaced its file.
         let mut command = Command::new("/proc/self/exe");
         parent_watch::tie(&mut command).arg0("trimtab").arg("job-process");
+        super::notice::leave_to_the_host(&mut command);
         command
     };
     JobProgram { command, memory_limit_bytes, folder, capacity_bytes }
 }
 
 pub async fn run() -> Outcome {
-    super::notice::leave_to_the_host();
     // Lists of processes would otherwise call it "exe".
     let _ = rustix::thread::set_name(c"trimtab-job");
     let _ = std::fs::write("/proc/self/oom_score_adj", OOM_SCORE);

@@ -6,6 +6,8 @@
 //!   work is saved.
 
 use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
@@ -31,9 +33,26 @@ pub fn listen() -> io::Result<(impl Future<Output = ()>, impl Future<Output = ()
     Ok((async move { notice.recv().await.unwrap_or_default() }, second_signal))
 }
 
-/// Makes this process, and every program that it starts, ignore SIGTERM.
+/// Makes the process of `command`, and every program that it starts, ignore SIGTERM from its first instruction on.
 #[allow(unsafe_code)]
-pub fn leave_to_the_host() {
-    // SAFETY: this installs no handler, so no code runs in a signal's context. rustix has no such call.
-    unsafe { libc::signal(libc::SIGTERM, libc::SIG_IGN) };
+pub fn leave_to_the_host(command: &mut Command) {
+    // SAFETY: `signal` may be called between fork and exec, and installs no handler here. rustix has no such call.
+    unsafe {
+        command.pre_exec(|| {
+            libc::signal(libc::SIGTERM, libc::SIG_IGN);
+            Ok(())
+        })
+    };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_child_ignores_sigterm_before_it_has_done_anything_about_it() {
+        let mut command = Command::new("sh");
+        leave_to_the_host(command.args(["-c", "kill -TERM $$"]));
+        assert!(command.status().unwrap().success());
+    }
 }

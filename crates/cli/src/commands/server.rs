@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use trimtab_checkpoint::files::{Identity, Owner};
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
@@ -145,7 +146,16 @@ async fn serve(args: Args) -> Outcome {
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
     let api = ApiConfig { listen, tls, secret, admin_token, data_roots, archive: args.archive, store };
+    let (mut terminate, last_role) = (signal(SignalKind::terminate())?, roles.clone());
+    let stop = async {
+        terminate.recv().await;
+        let role = last_role.borrow().clone();
+        if let Role::Leading(leader) = role {
+            leader.save_before_stopping().await;
+        }
+    };
     tokio::select! {
+        () = stop => Ok(()),
         outcome = trimtab_pool::serve(api, roles) => match outcome {
             Err(ServeError::Settings(message)) => Err(Failure::bad_input(message)),
             other => Ok(other?),

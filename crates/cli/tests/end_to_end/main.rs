@@ -33,6 +33,7 @@ mod pipelines;
 mod pool;
 mod rights;
 mod run;
+mod safe_defaults;
 mod save_every;
 mod security;
 mod spikes;

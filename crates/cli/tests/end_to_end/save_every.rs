@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::support::{Workspace, digests, wait_until};
+use crate::support::{Workspace, digests, signal, wait_until};
 
 const LOSSY: &str = "--set balance.capacity_factor=0.9";
 
@@ -69,6 +70,8 @@ fn the_interval_may_change_between_pauses_kills_and_the_loss_of_the_store() {
     workspace.ask("resume long");
     wait_until("a saved step", || workspace.saved_step("long") > saved);
     let (shown, store) = (workspace.run("steps long --dir pool"), workspace.process("pool", "s0").dir);
+    // A server that can still act would have the finished steps saved.
+    signal(workspace.process("pool", "s0").pid, Signal::STOP);
     workspace.run("cluster down --dir pool");
     fs::remove_dir_all(store).unwrap();
 

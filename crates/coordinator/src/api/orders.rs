@@ -5,7 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tokio::time::{Instant, timeout_at};
+use futures::future::join_all;
+use tokio::time::{Instant, timeout, timeout_at};
 use trimtab_checkpoint::JobId;
 use trimtab_job::Job;
 
@@ -15,6 +16,7 @@ use crate::api::view::{JobState, JobView};
 use crate::error::LeaderError;
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::state::Event;
+use crate::state::jobs::wind_down::PAUSE_WAIT_MAX;
 use crate::state::register::register_id;
 use crate::tasks::jobs::{records, restore};
 use crate::tasks::register;
@@ -62,7 +64,8 @@ impl Leader {
         self.reclaim(id, user, &job).await?;
         let id = &self.unspent_uid(id)?;
         let (copies, hosts) = (job.spec.save.copies, self.term.known_hosts());
-        self.change(id, Subject::JobFile, |record| {
+        self.change_job_file(id, |record| {
+            let job = job.clone();
             let Some(record) = record else {
                 if job.spec.fork.is_some() {
                     return Err(no_such_job(id));
@@ -101,6 +104,43 @@ impl Leader {
         })
         .await?;
         self.job(id)
+    }
+
+    /// The jobs that keep fewer `copies`, although so many hosts could keep one now.
+    pub fn jobs_with_fewer_copies(&self, copies: usize) -> Vec<JobId> {
+        let state = self.term.state();
+        if !state.trains || state.trainers().len() < copies {
+            return Vec::new();
+        }
+        let has_fewer = |it: &Submission| it.job.spec.save.copies < copies && !it.desired_state.is_deleted();
+        let jobs = state.jobs.iter().filter(|(_, entry)| has_fewer(&entry.record.submission));
+        jobs.map(|(id, _)| id.clone()).collect()
+    }
+
+    /// Has a job keep at least so many copies from now on, also of the steps that it has saved.
+    pub async fn raise_copies(&self, id: &JobId, copies: usize) -> Result<(), LeaderError> {
+        self.change_job_file(id, |record| {
+            let record = record
+                .filter(|it| !it.submission.desired_state.is_deleted())
+                .ok_or_else(|| no_such_job(id))?;
+            let mut job = Job::clone(&record.submission.job);
+            let is_raised = std::mem::replace(&mut job.spec.save.copies, copies) < copies;
+            Ok(is_raised.then(|| record.with_job(job.into())))
+        })
+        .await
+    }
+
+    /// Another job file fences the running generation, which therefore first saves the steps that it has finished.
+    async fn change_job_file(
+        &self,
+        id: &JobId,
+        decide: impl Fn(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,
+    ) -> Result<(), LeaderError> {
+        let record = self.term.state().jobs.get(id).map(|entry| entry.record.clone());
+        if record.is_some_and(|record| matches!(decide(Some(&record)), Ok(Some(_)))) {
+            self.save_finished_work(id).await;
+        }
+        self.change(id, Subject::JobFile, decide).await
     }
 
     /// Pauses, resumes, cancels or deletes a job. No step is committed after a stop has returned.
@@ -148,6 +188,33 @@ impl Leader {
             Ok(Some(next))
         })
         .await
+    }
+
+    /// Waits, for a bounded time, until every job has saved the steps that it has finished. The pool may be stopping as a whole,
+    /// so hosts that have a notice get to finish the step in progress too.
+    pub async fn save_before_stopping(&self) {
+        let mut progress = self.term.progress();
+        let running = Vec::from_iter(
+            self.term
+                .state()
+                .jobs
+                .iter()
+                .filter(|(_, it)| !it.live.involved.is_empty())
+                .map(|(id, _)| id.clone()),
+        );
+        let awaits_a_notice = || {
+            let state = self.term.state();
+            running
+                .iter()
+                .filter_map(|id| state.jobs.get(id))
+                .flat_map(|job| &job.live.involved)
+                .any(|host| state.notice(host).is_some())
+        };
+        let save = async {
+            join_all(running.iter().map(|id| self.save_finished_work(id))).await;
+            while awaits_a_notice() && progress.changed().await.is_ok() {}
+        };
+        let _ = timeout(PAUSE_WAIT_MAX, self.term.over.run_until_cancelled(save)).await;
     }
 
     /// Waits, for a bounded time, until the job has saved the steps that it has finished.

@@ -23,6 +23,8 @@ pub(crate) struct HostEntry {
     pub backoff: Backoff,
     pub pulses: Pulses,
     pub last_rank: Option<LastRank>,
+    /// When it became part of the pool, if that was in this term.
+    pub added_at: Option<Instant>,
     /// When it was last heard.
     pub heard_at: Option<Instant>,
     /// Whether the revisions on its disk have been compared with the head since its present session began.
@@ -136,6 +138,7 @@ impl State {
         (host.session, host.last_rank) = (Some(session), host.last_rank.take().or(last_rank));
         // A new host has no vote until the others have given it one.
         host.is_examined = is_new;
+        host.added_at = host.added_at.or(is_new.then(Instant::now));
         host.backoff.arrived(*host.heard_at.insert(Instant::now()));
         host.is_listed = false;
         host.draining |= is_new && self.register.drain_order(&peer.id).is_some_and(|order| order.draining);

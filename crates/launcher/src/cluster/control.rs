@@ -24,7 +24,8 @@ use crate::process::{exists, machine_name, signal};
 const POLL: Duration = Duration::from_millis(5);
 /// This is long, because a client command holds the lock while Slurm schedules a stopped cluster's hosts.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(900);
-const SUPERVISOR_STOP_TIMEOUT: Duration = Duration::from_secs(20);
+const SUPERVISOR_STOP_TIMEOUT: Duration =
+    super::backend::SAVE_TIMEOUT.saturating_add(Duration::from_secs(20));
 /// How long client commands get to finish before a cluster is stopped under them.
 const CLIENTS_GRACE: Duration = Duration::from_secs(5);
 

@@ -2,7 +2,7 @@
 //!
 //! - It starts a process only if none is running under that id, and adopts one that was started by hand.
 //! - Training never depends on the supervisor, which holds no connections and no state except its ports.
-//! - SIGTERM stops the cluster. SIGHUP rereads the layout, and starts whatever is not running.
+//! - SIGTERM stops the cluster, once its jobs have saved their finished steps. SIGHUP rereads the layout, and starts whatever is not running.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -52,7 +52,10 @@ pub async fn supervise(folder: Folder, memory_bytes: u64) -> Outcome {
     while outcome.is_ok() && !supervisor.is_unwanted() {
         supervisor.tick();
         tokio::select! {
-            _ = stop.recv() => break,
+            _ = stop.recv() => {
+                supervisor.launcher.stop_servers();
+                break;
+            }
             _ = reload.recv() => outcome = supervisor.lay_out(),
             () = tokio::time::sleep(TICK) => {}
         }

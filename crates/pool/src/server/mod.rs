@@ -30,6 +30,7 @@ mod pace;
 mod recent;
 mod routes;
 mod save_cost;
+mod second_copy;
 mod sequencer;
 mod stable_room;
 mod sweep_members;
@@ -186,6 +187,7 @@ async fn run(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), Serve
     let _logging = AbortOnDropHandle::new(tokio::spawn(async move { logs.keep_current(role).await }));
     let _following = AbortOnDropHandle::new(tokio::spawn(dashboard::keep_current(server.clone())));
     let _trimming = AbortOnDropHandle::new(tokio::spawn(sweeps::keep_trimmed(server.clone())));
+    let _adding_copies = AbortOnDropHandle::new(tokio::spawn(second_copy::keep_adding(server.clone())));
     let listener = TcpListener::bind(config.listen).await.map_err(cannot_listen)?;
     let allows_plain = is_on_loopback && config.tls.is_none_or(|tls| tls.is_optional);
     Err(cannot_listen(listener::serve(listener, tls, allows_plain, routes::router(server)).await))

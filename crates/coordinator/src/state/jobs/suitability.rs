@@ -7,7 +7,8 @@
 //! - A generation whose copies lie in too few failure domains ends as soon as a spare holder in another domain has listed its
 //!   disk. The next is planned from the same spares, so it has that domain. A spare that keeps being lost, or whose disk has
 //!   been full, must wait longer each time.
-//! - That costs a job its unsaved work at most once for each saved step, so no host that comes and goes can stop it.
+//! - That costs a job its unsaved work at most once for each saved step, so no host that comes and goes can stop it. A host that
+//!   is new to the pool costs none, since the generation saves first.
 
 use std::collections::BTreeSet;
 
@@ -17,7 +18,7 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::policy::Offer;
 use crate::state::health::is_too_slow_to_hold;
-use crate::state::{JobEntry, State};
+use crate::state::{HostEntry, JobEntry, Live, State};
 
 /// Every host that could train, sorted by id.
 pub(crate) fn offers(state: &State, now: Instant) -> Vec<Offer> {
@@ -87,11 +88,17 @@ pub(super) fn too_few_racks<'a>(
 /// Whether a new generation of the job would keep its copies in more failure domains, or on more stable hosts, than the running
 /// one does.
 pub(crate) fn could_add_a_domain(state: &State, job: &JobId, now: Instant) -> bool {
+    gains_a_domain_from(state, job, now, |_| true)
+}
+
+/// The same, if only those spares that it `may_take` count.
+fn gains_a_domain_from(state: &State, job: &JobId, now: Instant, may_take: impl Fn(&HostId) -> bool) -> bool {
     let JobEntry { record, live } = &state.jobs[job];
     let site = |id: &HostId| state.session(id).map(|session| session.info.site());
     let used = Spread::of(live.involved.iter().filter_map(site), record.submission.job.spec.save.copies);
     let adds_one = |id: &HostId| {
-        site(id).is_some_and(|site| used.gains_from(site))
+        may_take(id)
+            && site(id).is_some_and(|site| used.gains_from(site))
             && state.hosts[id].is_listed
             && !live.full_disks.was_recently_full(id, now)
     };
@@ -103,7 +110,20 @@ pub(crate) fn could_add_a_domain(state: &State, job: &JobId, now: Instant) -> bo
 /// Whether the running generation must not save another step for that reason.
 pub(super) fn must_add_a_domain(state: &State, job: &JobId, now: Instant) -> bool {
     let JobEntry { record, live } = &state.jobs[job];
-    live.ended_for_a_domain_after != Some(record.saved_step()) && could_add_a_domain(state, job, now)
+    live.ended_for_a_domain_after != Some(record.saved_step())
+        && gains_a_domain_from(state, job, now, |id| !is_new_to(live, &state.hosts[id]))
+}
+
+/// Whether a host that is new to the pool would add a domain. That follows no fault, so the generation first saves its work.
+pub(super) fn has_a_new_domain(state: &State, job: &JobId, now: Instant) -> bool {
+    let live = &state.jobs[job].live;
+    state.hosts.values().any(|host| is_new_to(live, host))
+        && gains_a_domain_from(state, job, now, |id| is_new_to(live, &state.hosts[id]))
+}
+
+/// Whether the host has become part of the pool during the job's running generation.
+fn is_new_to(live: &Live, host: &HostEntry) -> bool {
+    host.added_at.zip(live.wind_down.began_at).is_some_and(|(added_at, began_at)| added_at > began_at)
 }
 
 /// The trusted hosts that could train, that no job has, and that are not left out for this one.

@@ -4,7 +4,8 @@
 //!
 //! Invariants:
 //! - Only a generation whose hosts are all there, and sound or only mildly slow, is waited for. A fault ends it at once.
-//! - Every wait is bounded, and ends when the job stalls.
+//! - Every wait for a host to go is bounded. It ends when the job stalls, unless a notice bounds it and the leaver is not at fault.
+//! - Hosts that only join wait for as long as it takes.
 //! - A pause waits before it changes the job's record, so no step is saved after its answer.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +17,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::{self as protocol, GenerationId, SaveOrder};
 
 use crate::state::jobs::successor::STEPS_TO_HAND_OVER;
+use crate::state::jobs::suitability::has_a_new_domain;
 use crate::state::{JobEntry, Live, Order, State};
 
 /// For the step in progress. A hand-over gets its usual time on top of this.
@@ -23,7 +25,7 @@ const WAIT_MAX: Duration = Duration::from_secs(600);
 /// The same, if another job needs the hosts to recover from a fault within its 30 s.
 const WAIT_MAX_IF_NEEDED: Duration = Duration::from_secs(5);
 /// For the save of a finished step. A client waits 60 s for its answer.
-const PAUSE_WAIT_MAX: Duration = Duration::from_secs(20);
+pub(crate) const PAUSE_WAIT_MAX: Duration = Duration::from_secs(20);
 /// About what a hand-over costs, which the hosts that join must make up for.
 const HAND_OVER_STEPS: f64 = 0.05;
 
@@ -174,8 +176,12 @@ impl State {
         let (entry, live) = (&self.jobs[job], &self.jobs[job].live);
         let WindDown { generation, due_since, is_overdue, has_nothing_to_save, .. } = &live.wind_down;
         let is_training = generation.is_some() && !is_overdue || entry.heir().is_some();
-        if !is_training || !entry.may_run(now) || live.health.stall.is_some() {
+        if !is_training || !entry.may_run(now) {
             return false;
+        }
+        let mut held = live.grant.iter().chain(live.successor.iter().flat_map(|it| &it.hosts));
+        if held.all(|id| target.binary_search(id).is_ok()) && !self.loses_a_host(job) {
+            return true;
         }
         let left_out = live.left_out();
         let is_sound = |id: &HostId| {
@@ -185,6 +191,9 @@ impl State {
                 && !self.register.quarantine().holds(id)
         };
         let has_time = |id: &HostId| self.notice(id).is_none_or(|notice| now < notice.works_until);
+        let culprit = live.health.stall.as_ref().and_then(|stall| stall.host.as_ref());
+        let is_bounded_by_a_notice = live.involved.iter().any(|id| self.notice(id).is_some())
+            && culprit.is_none_or(|id| target.binary_search(id).is_ok());
         let wait_max = match entry.step_time() {
             _ if is_needed => WAIT_MAX_IF_NEEDED,
             Some(step) if live.wind_down.wants_a_successor || live.successor.is_some() => {
@@ -193,15 +202,22 @@ impl State {
             _ => WAIT_MAX,
         };
         due_since.is_none_or(|since| now < since + wait_max)
+            && (is_bounded_by_a_notice || live.health.stall.is_none())
             && !(is_needed && *has_nothing_to_save)
             && live.involved.iter().chain(&live.grant).all(has_time)
             && live.grant.iter().filter(|id| target.binary_search(id).is_err()).all(is_sound)
     }
 
-    /// Notes whether the job should have other hosts, which are `ready`. A host that only keeps its copies, and is leaving, counts likewise.
+    fn loses_a_host(&self, job: &JobId) -> bool {
+        let mut involved = self.jobs[job].live.involved.iter();
+        involved.any(|id| self.hosts.get(id).is_some_and(|host| host.is_leaving()))
+    }
+
+    /// Notes whether the job should have other hosts, which are `ready`. A host that only keeps its copies counts likewise,
+    /// if it is leaving or is the first of a failure domain.
     pub(super) fn wind_down(&mut self, job: &JobId, wait: Wait, ready: &[HostId], now: Instant) {
         let involved = &self.jobs[job].live.involved;
-        let loses_a_host = involved.iter().any(|id| self.hosts.get(id).is_some_and(|host| host.is_leaving()));
+        let (loses_a_host, gains_a_domain) = (self.loses_a_host(job), has_a_new_domain(self, job, now));
         let notice_ends_at = involved.iter().filter_map(|id| Some(self.notice(id)?.works_until)).min();
         let can_trade = !self.is_being_upgraded()
             || self.have_one_protocol(self.jobs[job].live.grant.iter().chain(ready));
@@ -209,7 +225,8 @@ impl State {
         let is_held_back = ready != grant;
         wind_down.slow_hosts.retain(|id, _| leaving.binary_search(id).is_ok());
         wind_down.deadline = wind_down.slow_hosts.values().copied().chain(notice_ends_at).min();
-        wind_down.due_since = wind_down.due_since.or(Some(now)).filter(|_| is_held_back || loses_a_host);
+        wind_down.due_since =
+            wind_down.due_since.or(Some(now)).filter(|_| is_held_back || loses_a_host || gains_a_domain);
         wind_down.is_urgent = notice_ends_at.is_some() || wait.is_needed;
         wind_down.wants_a_successor = wind_down.may_hand_over()
             && wait.is_allowed

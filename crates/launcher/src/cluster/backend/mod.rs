@@ -22,11 +22,13 @@ use super::processes::{Process, Role};
 use super::settings::Backend;
 use crate::failure::{Failure, Outcome};
 use crate::process::presence::{self, Presence};
-use crate::process::{exists, parent_watch, signal};
+use crate::process::{exists, is_frozen, parent_watch, signal};
 
 /// This is long, because Slurm is slow to cancel a job, and the kernel is slow to end a process with much
 /// memory.
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
+/// A leader gives up sooner by itself.
+pub(super) const SAVE_TIMEOUT: Duration = Duration::from_secs(25);
 const ASK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How a process ended. None ends because its work is done, whatever its status: `srun` exits with 0 when its node fails.
@@ -187,6 +189,18 @@ impl Launcher {
             ended.extend(lost.into_iter().map(|id| (id, Ending::Killed)));
         }
         ended
+    }
+
+    /// Tells the servers to stop, and waits while the leader has its jobs' finished steps saved.
+    pub fn stop_servers(&self) {
+        let presence = |index| Presence::of(&self.folder.presences().join(Role::Server.id(index)));
+        let servers =
+            Vec::from_iter(self.layout.indices(Role::Server).filter_map(presence).filter(Presence::is_here));
+        servers.iter().for_each(|server| signal(server.pid, Signal::TERM));
+        let deadline = Instant::now() + SAVE_TIMEOUT;
+        while servers.iter().any(|it| exists(it.pid) && !is_frozen(it.pid)) && Instant::now() < deadline {
+            sleep(Duration::from_millis(2));
+        }
     }
 
     /// Ends every process of the cluster, whoever started it.

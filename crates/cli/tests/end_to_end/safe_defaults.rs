@@ -1,0 +1,56 @@
+//! Growing, stopping and reopening a pool loses nothing.
+
+use rustix::process::Signal;
+
+use crate::support::{Workspace, signal, wait_for, wait_until};
+
+#[test]
+fn a_job_of_one_copy_gets_a_second_when_a_host_joins() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 1 --archive archive");
+    workspace.run("submit job.toml --id first --hosts 1 --set save.copies=1 --dir pool");
+    workspace.ask("archive first");
+    workspace.ask("restore first --id restored");
+    workspace.run("cluster up --dir pool --hosts 2");
+    for job in ["first", "restored"] {
+        wait_until("the job asks for two copies", || {
+            workspace.ask(&format!("status {job}"))["job_file"].as_str().unwrap().contains("copies = 2")
+        });
+        wait_until("it has them", || {
+            workspace.try_run(&format!("verify {job} --dir pool")).status == Some(0)
+        });
+    }
+}
+
+#[test]
+fn the_disks_of_spot_hosts_are_served_however_the_pool_is_started() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 1 --spot 1");
+    workspace.run("submit job.toml --dir pool");
+    workspace.run("cluster down --dir pool");
+    assert_eq!(workspace.ask("verify small")["recomputed"], true);
+    for (spot, only_stores) in [(0, true), (1, false)] {
+        workspace.run(&format!("cluster up --dir pool --hosts 1 --spot {spot}"));
+        assert_eq!(workspace.process("pool", "p0").argv.contains(&"--storage-only".into()), only_stores);
+    }
+}
+
+#[test]
+fn sigterm_has_a_run_save_its_finished_steps_even_if_it_reaches_every_process() {
+    for reaches_all in [false, true] {
+        let workspace = Workspace::new();
+        let keys = "--set steps=300000 --set tokens_per_step=32768 --set save.every=1000";
+        let (mut run, _records) = workspace.start(&format!("run job.toml --dir pool --hosts 2 {keys}"));
+        wait_until("the cluster runs", || workspace.path("pool/cluster.json").exists());
+        let computing = wait_for("finished steps", || {
+            let status = workspace.try_run("status small --dir pool --json").records().pop()?;
+            status["computing"]["step"].as_u64().filter(|step| step % 1000 > 5)
+        });
+        let processes = workspace.listing("pool").processes;
+        processes.iter().filter(|_| reaches_all).for_each(|process| signal(process.pid, Signal::TERM));
+        signal(run.0.id(), Signal::TERM);
+        run.0.wait().unwrap();
+        // A step begins while the update of the one before it is still being made.
+        assert!(workspace.saved_step("small") >= computing - 2, "{reaches_all}");
+    }
+}
