@@ -41,7 +41,7 @@ pub(crate) async fn read(host: &Host, Request { job, data_roots, step }: Request
         let some_of = |sequences: usize| (0..sequences).step_by(sequences.div_ceil(SEQUENCES_MAX).max(1));
         let batches = job.batches(data.clone())?;
         some_of(batches.sequences(step)).try_for_each(|sequence| batches.read(step, sequence).map(drop))?;
-        for EvalSet { sample, .. } in job.spec.open_eval_sets(data.opener())? {
+        for EvalSet { sample, .. } in job.spec.open_eval_sets(&data)? {
             some_of(sample.sequences()).try_for_each(|sequence| sample.read(sequence).map(drop))?;
         }
         // A job that has saved a step no longer needs its initial weights.
