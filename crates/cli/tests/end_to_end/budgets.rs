@@ -1,4 +1,7 @@
 //! Whatever one user asks of the server, it goes on committing steps and answering other users.
+//!
+//! A pipe stands for a hung mount. Data roots refuse pipes, so those pools have none, and their users are administrators, who
+//! have the same budgets.
 
 use std::fs;
 use std::io::Write;
@@ -56,8 +59,8 @@ fn a_job_that_is_absurd_to_plan_or_to_route_is_refused_by_its_key() {
 fn requests_that_hang_on_one_users_data_take_nobody_elses_turn() {
     let mut workspace = Workspace::new();
     write_data(&workspace, "mount");
-    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
-    let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
+    workspace.run("cluster up --dir pool --hosts 2");
+    let [ada, bo] = ["ada --admin", "bo --admin"].map(|name| add_user(&workspace, name));
     let server = workspace.process("pool", "s0");
     hang(&workspace.path("mount"));
     let job_file = fs::read_to_string(workspace.path("job.toml")).unwrap();
@@ -78,8 +81,8 @@ fn requests_that_hang_on_one_users_data_take_nobody_elses_turn() {
 fn pool_with_two_finished_jobs() -> (Workspace, String) {
     let mut workspace = Workspace::new();
     write_data(&workspace, "mount");
-    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
-    let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
+    workspace.run("cluster up --dir pool --hosts 2");
+    let [ada, bo] = ["ada --admin", "bo --admin"].map(|name| add_user(&workspace, name));
     let tiny = "--set steps=1 --set tokens_per_step=64 --set model.layers=1";
     claim_id(&mut workspace, &ada);
     workspace.run(&format!("submit job.toml --id adas {tiny} --set data.path=mount"));
@@ -217,8 +220,8 @@ fn only_a_few_reads_of_a_jobs_last_steps_begin_at_once_if_the_leader_lacks_them(
 fn with_a_ticket_the_checks_of_a_job_outlast_its_request() {
     let workspace = Workspace::new();
     write_data(&workspace, "mount");
-    workspace.run("cluster up --dir pool --hosts 2 --data-root .");
-    let (ada, server) = (add_user(&workspace, "ada"), workspace.process("pool", "s0"));
+    workspace.run("cluster up --dir pool --hosts 2");
+    let (ada, server) = (add_user(&workspace, "ada --admin"), workspace.process("pool", "s0"));
     hang(&workspace.path("mount"));
     let job_file = fs::read_to_string(workspace.path("job.toml")).unwrap();
     for route in ["estimates", "jobs"] {

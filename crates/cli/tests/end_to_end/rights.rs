@@ -120,8 +120,10 @@ fn a_job_that_is_submitted_again_and_again_does_not_keep_the_pool() {
         workspace.run(line).remove(0)
     };
     let submit = "submit job.toml --no-wait --hosts 2 --id";
-    let mut again =
-        (100_000..).map(|every| format!("{submit} adas --set steps=1000000 --set save.every={every}"));
+    let mut again = [999, 1000]
+        .into_iter()
+        .cycle()
+        .map(|every| format!("{submit} adas --set steps=1000000 --set save.every={every}"));
     as_user(&ada, &again.next().unwrap());
     wait_for("it to run", || (as_user(&ada, "status adas")["state"] == "running").then_some(()));
     as_user(&bo, &format!("{submit} bos"));
