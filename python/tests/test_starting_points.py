@@ -102,11 +102,17 @@ def test_a_new_job_leaves_routing_alone_at_a_rate_for_tuning_and_so_does_its_for
     assert tomllib.loads(cluster._run("status", fork.id)[0]["job_file"])["optimizer"]["lr"] == 2e-5
 
 
-def test_a_job_that_named_the_defaults_of_pre_training_is_not_taken_for_one_that_does_not(cluster, root, keys, from_the_folder):
+def test_a_job_that_named_the_defaults_of_pre_training_is_not_taken_for_one_that_does_not(
+    cluster, root, keys, from_the_folder
+):
     keys = keys | {"init.path": root / "models/qwen"}
     earlier = {"optimizer.lr": 3e-3, "balance": {"controller": "steer", "capacity_factor": 1.25}}
     digest = cluster.submit(keys | earlier, id="earlier").wait(timeout=600).status().digest
-    assert cluster.submit(keys | earlier, id="earlier").status().digest == digest != from_the_folder.status().digest
+    assert (
+        cluster.submit(keys | earlier, id="earlier").status().digest
+        == digest
+        != from_the_folder.status().digest
+    )
     for other in (keys, keys | {"optimizer.lr": 2e-5}):
         with pytest.raises(trimtab.BadInput):
             cluster.submit(other, id="earlier")
