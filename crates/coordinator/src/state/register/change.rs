@@ -171,7 +171,9 @@ impl State {
                 })
             }),
             Change::ImportBegins(job, step) => {
-                register.import_steps.insert(job.clone(), step.max(register.imported_step(job)));
+                if step > register.imported_step(job) {
+                    register.import_steps.insert(job.clone(), step);
+                }
                 register.imports.insert(job.clone());
             }
             Change::ImportsEnd(inventory) => {

@@ -187,7 +187,7 @@ impl Register {
 
     /// The latest step that the files of unfinished imports under `id` may pass for, on any disk.
     pub fn imported_step(&self, id: &JobId) -> u64 {
-        if self.imports.contains(id) { self.import_steps.get(id).copied().unwrap_or(u64::MAX) } else { 0 }
+        self.import_steps.get(id).copied().unwrap_or(0)
     }
 
     pub fn has_quorum(&self) -> bool {
@@ -349,7 +349,8 @@ impl Register {
         self.merge(&revision);
         self.read.insert(revision.to_file().id().clone());
         (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
-        self.import_steps.clone_from(&revision.import_steps);
+        let any_step = || revision.imports.iter().map(|id| (id.clone(), u64::MAX)).collect();
+        self.import_steps = revision.import_steps.clone().unwrap_or_else(any_step);
         (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
         (self.voters, self.one_of_two_will_do) = (revision.voters(), false);
         self.next_leaders_voters.clone_from(&self.voters);
@@ -410,7 +411,10 @@ impl Register {
     /// The next revision, without its lists of hosts, and still under the number of the head.
     fn draft(&self, term_id: u128, records: &JobRecords<'_>) -> Revision {
         // The files of a job that has a record are no leftovers, even if that and its submissions are lost before the next pass.
-        let imports = self.imports.iter().filter(|id| !records.contains_key(id)).cloned().collect();
+        let imports =
+            BTreeSet::from_iter(self.imports.iter().filter(|id| !records.contains_key(id)).cloned());
+        let mut import_steps = self.import_steps.clone();
+        import_steps.retain(|id, _| imports.contains(id));
         let records = &records
             .iter()
             .map(|(id, record)| (*id, *record))
@@ -435,8 +439,8 @@ impl Register {
             checkpoint: checkpoint.map(|it| it.file.id().clone()),
             accounts: self.accounts.clone(),
             quarantine: self.quarantine.clone(),
+            import_steps: (!imports.is_empty()).then_some(import_steps),
             imports,
-            import_steps: self.import_steps.clone(),
             ..Revision::default()
         }
     }

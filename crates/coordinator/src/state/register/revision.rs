@@ -62,9 +62,9 @@ pub(crate) struct Revision {
     pub quarantine: Quarantine,
     /// The ids under which a restore from the archive has begun and not ended.
     pub imports: BTreeSet<JobId>,
-    /// For each of those, the latest step that its files may pass for. Earlier releases did not note it.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub import_steps: BTreeMap<JobId, u64>,
+    /// For each of those, the latest step that its files may pass for, unless that is 0. Earlier releases have `None`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub import_steps: Option<BTreeMap<JobId, u64>>,
 }
 
 impl Revision {
