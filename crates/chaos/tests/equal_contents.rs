@@ -48,7 +48,9 @@ fn a_file_that_two_hosts_wrote_stays_until_both_are_done_with_it() {
 /// next step is small enough to be merged with the second of them.
 #[test]
 fn a_file_that_a_drop_log_has_twice_stays_when_one_of_the_two_is_merged() {
-    let scenario = Scenario { hosts_wanted: 2, save_every: 2, ..scenario(3, 2) };
+    let mut scenario = Scenario { hosts_wanted: 2, save_every: 2, ..scenario(3, 2) };
+    // A submission first saves the finished steps, so step 3 must outlast the save of step 2.
+    scenario.weather.phase_ms_max = 400;
     let settings = [
         "tokens_per_step=147456",
         "model.experts=64",
@@ -73,5 +75,7 @@ fn a_file_that_a_drop_log_has_twice_stays_when_one_of_the_two_is_merged() {
         assert_eq!(submitted.unwrap().saved_step, 2);
         assert!(!names_a_file_twice(cluster, 3));
         assert!(!names_a_file_twice(cluster, 4));
+        let steps = cluster.recorder().saved_after(0.0);
+        assert_eq!(steps[2].layers[0].host_load.len(), 3, "step 3 was computed on two hosts");
     });
 }
