@@ -10,6 +10,7 @@ import random_models
 import torch
 from peft import PeftModel, get_peft_model_state_dict
 from safetensors.torch import load_file
+from transformers import AutoModelForCausalLM
 
 import trimtab
 
@@ -99,6 +100,34 @@ def test_adapters_train_as_in_peft_and_export_for_it_or_merged(cluster, root, tm
     assert distance(ours, get_peft_model_state_dict(model)) < 2e-3
     merged, beside = random_models.load(tmp_path / "merged"), load("last")
     torch.testing.assert_close(merged(TOKENS).logits, beside(input_ids=TOKENS).logits, atol=1e-4, rtol=0)
+
+
+@pytest.mark.parametrize(
+    "family, dtype", [("ernie4_5_moe", "bfloat16"), ("glm4_moe", "bfloat16"), ("mixtral", "float32"), ("olmoe", "float16")]
+)
+def test_an_adapter_with_a_base_that_is_finer_than_bfloat16_is_the_merged_model(cluster, root, tmp_path, family, dtype):
+    base = root / f"{family}-{dtype}"
+    AutoModelForCausalLM.from_pretrained(random_models.save(family, 1, tmp_path / "f32"), dtype=dtype).save_pretrained(base)
+    keys = job_of(root, family) | {"init.path": base, "lora.rank": 4, "steps": 3}
+    job = cluster.submit(keys, hosts=3, id=base.name).wait(timeout=600)
+    assert cluster.submit(keys, id=base.name).status().digest == job.status().digest
+    fork = job.fork(set={"steps": 4, "hosts": 2}).wait(timeout=600)
+    fork.export(tmp_path / "adapter", adapter=True)
+    fork.export(tmp_path / "merged")
+    theirs = PeftModel.from_pretrained(random_models.load(base), tmp_path / "adapter").merge_and_unload()
+    torch.testing.assert_close(random_models.load(tmp_path / "merged").state_dict(), theirs.state_dict(), atol=1e-6, rtol=0)
+
+    cluster.submit(keys | {"model.frozen_in_f32": "none"}).wait(timeout=600).export(tmp_path / "rounded")
+    routers = [it for name, it in load_file(tmp_path / "rounded/model.safetensors").items() if name.endswith(".gate.weight")]
+    assert routers and all(torch.equal(it, it.bfloat16().float()) for it in routers)
+
+
+def test_a_bias_that_the_controller_moves_cannot_be_frozen(cluster, root):
+    keys = job_of(root, "glm4_moe") | {"model.freeze": ["*embed*", "*e_score_correction_bias"], "steps": 1}
+    cluster.submit(keys).wait(timeout=600)
+    with pytest.raises(trimtab.BadInput, match="matches only the bias"):
+        cluster.submit(keys | {"balance.controller": "steer"})
+    cluster.submit(keys | {"balance.controller": "steer", "model.freeze": ["*.gate.*"]}).wait(timeout=600)
 
 
 def test_frozen_tensors_stay_and_the_others_train_as_in_transformers(cluster, root, tmp_path):

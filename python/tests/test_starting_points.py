@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 import random_models
+import test_upcycle
 import torch
 import transformers
 from families import FAMILIES
@@ -190,3 +191,29 @@ def test_an_export_in_bfloat16_is_rounded_as_in_pytorch_but_for_the_bias(cluster
     exact, rounded = (load_file(tmp_path / dtype / "model.safetensors") for dtype in ("f32", "bf16"))
     wanted = {name: it if "e_score" in name else it.bfloat16() for name, it in exact.items()}
     torch.testing.assert_close(rounded, wanted, rtol=0, atol=0)
+
+
+SCALED_MIXTRAL = """
+import transformers
+
+def model(vocab):
+    sizes = dict(hidden_size=16, intermediate_size=16, num_hidden_layers=1, num_attention_heads=2, num_key_value_heads=2)
+    model = transformers.MixtralForCausalLM(transformers.MixtralConfig(vocab_size=vocab, **sizes))
+    model.lm_head.register_forward_hook(lambda module, inputs, output: 4 * output)
+    return model
+"""
+
+
+def test_the_export_of_an_own_model_is_not_trained_as_its_class(cluster, root, keys, tmp_path):
+    (tmp_path / "model.py").write_text(SCALED_MIXTRAL)
+    cluster.submit(keys | {"model.code": tmp_path}).wait(timeout=600).export(root / "scaled")
+    with pytest.raises(trimtab.BadInput, match="export of a job with its own model"):
+        cluster.submit(keys | {"init.path": root / "scaled"})
+
+
+def test_a_config_may_have_the_infinity_that_python_writes(keys, tmp_path):
+    sizes = dict(num_local_experts=4, shared_intermediate_size=16, mamba_n_heads=4, mamba_d_state=8, mamba_chunk_size=32)
+    base = test_upcycle.save(tmp_path / "base", "granitemoehybrid", layer_types=["mamba", "attention"], **sizes)
+    digest = run(keys | {"init.path": base}, tmp_path / "first")[0]["digest"]
+    test_upcycle.edit_config(base, time_step_limit=[0.0, float("inf")])
+    assert run(keys | {"init.path": base}, tmp_path / "second")[0]["digest"] == digest

@@ -2,7 +2,7 @@
 
     python python/tests/tokenizer_classes.py
 
-crates/data/src/prepare/classes.rs describes the table. test_tokenizer_folders.py fails if it is out of date.
+crates/data/src/pretrained/classes.rs describes the table. test_tokenizer_folders.py fails if it is out of date.
 """
 
 import contextlib
@@ -16,7 +16,7 @@ import transformers
 from transformers.models.auto import tokenization_auto as auto
 from transformers.models.auto.configuration_auto import CONFIG_MAPPING_NAMES
 
-TABLE = Path(__file__).parents[2] / "crates/data/src/prepare/classes.json"
+TABLE = Path(__file__).parents[2] / "crates/data/src/pretrained/classes.json"
 GENERIC = "TokenizersBackend", "PythonBackend", "PreTrainedTokenizer", "MistralCommonBackend"
 UNKNOWN, UNKNOWN_ID = "<unknown>", 77
 USUAL_TOKENS = "<s> </s> <pad> <unk> <mask> <sep> <cls> [CLS] [SEP] [PAD] [UNK] [MASK]".split()

@@ -19,6 +19,7 @@ mod packing;
 mod position;
 #[cfg(feature = "prepare")]
 pub mod prepare;
+pub mod pretrained;
 mod roots;
 mod s3;
 mod sequence;

@@ -165,7 +165,6 @@ impl PostProcessor {
 }
 
 /// The token that a `tokenizer.json` keeps whole wherever it finds `text`.
-#[cfg(feature = "prepare")]
 pub(crate) fn added_token(tokenizer: &Value, text: &str) -> Option<Token> {
     let added = tokenizer["added_tokens"].as_array()?.iter().find(|added| added["content"] == text)?;
     Some(Token { id: added["id"].as_u64()?.try_into().ok()?, text: text.to_owned() })

@@ -573,7 +573,7 @@ fn compare_calls_to_an_expert(job: NativeJob) {
     let inputs = Vec::from_iter(draws("rows", 150 * hidden, 1000).iter().map(|&it| it as f32 / 500.0 - 1.0));
     let results = |rows: usize, together: usize, keeps: bool, forward_inputs: &[f32]| {
         let (sums, mut d_rows, mut gates) = (
-            [&new_sums(&[ChunkSize { parameters, state_values: parameters }])],
+            [&new_sums(&[ChunkSize::trained(parameters, parameters)])],
             inputs.clone(),
             inputs[..150].to_vec(),
         );

@@ -14,7 +14,6 @@ use trimtab_model::weights::{
     AdapterGroup, ExportDtype, TensorList, Vector, safetensors_header, twin_tensors, with_twin_experts,
 };
 use trimtab_model::{ChunkId, ModelLayout, Role};
-use trimtab_numerics::Precision;
 
 /// Why a saved step cannot be exported.
 #[derive(Debug, thiserror::Error)]
@@ -91,7 +90,7 @@ impl TensorFile {
         if saved.len() as u64 != size.bytes() {
             return Err(self.misfit(chunk));
         }
-        let precision = if size.is_frozen() { Precision::Bf16 } else { Precision::F32 };
+        let precision = size.precision();
         let mut weights = vec![0.0; size.parameters];
         precision.decode(&saved[..size.parameters * precision.value_bytes()], &mut weights);
         Ok(weights)

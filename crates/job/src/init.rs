@@ -15,7 +15,7 @@ use trimtab_model::weights::{
     AdaptedFolder, BaseModel, FolderFile, ModelFolder, OpenFile, with_twin_experts,
 };
 
-use crate::{JobError, JobSpec};
+use crate::{JobError, JobSpec, init_tokenizer};
 
 const HEAD: &str = "lm_head.weight";
 const EMBEDDING: &str = "model.embed_tokens.weight";
@@ -44,6 +44,13 @@ impl JobSpec {
             base.adapted = self.lora.is_some().then_some(AdaptedFolder { path, rope_theta });
             self.base = Some(base);
         }
+        let usual = match earlier.filter(|_| is_admitted) {
+            Some(earlier) => earlier.model.frozen_in_f32,
+            None => self.frozen_weights_that_need_f32(&folder, data.vocab())?,
+        };
+        // A value that means what the usual one does is also written like it.
+        self.model.frozen_in_f32 =
+            self.model.frozen_in_f32.filter(|it| *it != usual.unwrap_or_default()).or(usual);
         self.init = Some(init);
         Ok(())
     }
@@ -96,7 +103,7 @@ impl InitConfig {
             return Err(JobError::key("init.path", problem));
         }
         if their_rows != model.padded_vocab(vocab) {
-            return Err(Self::other_tokenizer());
+            return Err(init_tokenizer::other_tokenizer());
         }
         Ok(())
     }
@@ -124,14 +131,10 @@ impl InitConfig {
         if !is_admitted {
             folder.check_unambiguous()?;
             if spec.torch.is_none() {
+                folder.check_needs_no_code()?;
                 folder.check_config_understood()?;
             }
-        }
-        let tokenizer = data.tokenizer_json()?;
-        if folder.has_other_tokenizer(&tokenizer)?
-            || !is_admitted && folder.has_other_added_tokens(&tokenizer)?
-        {
-            return Err(Self::other_tokenizer());
+            init_tokenizer::check(folder, &data.tokenizer_json()?)?;
         }
         let mut tensors = spec.tensors(data.vocab())?;
         let own_model = spec.own_model()?;
@@ -161,13 +164,6 @@ impl InitConfig {
         let path = path.filter(|path| path.to_str().is_some());
         let path = path.ok_or_else(|| JobError::key("init.path", "must be a folder with a UTF-8 path"))?;
         Ok(Self { path, digest: Some(digest) })
-    }
-
-    /// The error for data whose tokenizer is not that of the initial weights.
-    fn other_tokenizer() -> JobError {
-        let problem = "was prepared with another tokenizer than the model in `init`; prepare it again, with \
-                   --tokenizer and that model's tokenizer.json";
-        JobError::key("data.path", problem)
     }
 }
 

@@ -12,6 +12,7 @@ use serde_json::Value as Json;
 use toml::{Table, Value};
 use trimtab_balance::{BalanceConfig, ControllerKind};
 use trimtab_model::torch::{STOCK_CODE, stock_config};
+use trimtab_model::weights::check_needs_no_code;
 use trimtab_model::{Family, ModelConfig, OptimizerConfig, hugging_face};
 
 use crate::{JobError, JobSpec};
@@ -88,12 +89,7 @@ fn built_in_keys(config: &Json) -> Result<Table, JobError> {
 
 /// The keys with which the PyTorch engine builds the class that `config` names.
 fn stock_keys(config: Json) -> Result<Table, JobError> {
-    // That code may have changed what the class computes.
-    if config.get("trimtab").is_some_and(|job| !job["args"]["config_json"].is_string()) {
-        let problem = "is the export of a job with its own model; set model.code to the folder `code` in it, and \
-                       model.args to the `args` in its config.json";
-        return Err(JobError::key("init.path", problem));
-    }
+    check_needs_no_code(&config).map_err(|problem| JobError::key("init.path", problem))?;
     let vocab = [&config, &config["text_config"]].into_iter().find_map(|keys| keys["vocab_size"].as_i64());
     let args = Table::from_iter([("config_json".into(), stock_config(config).into())]);
     let keys = [("code".into(), STOCK_CODE.into()), ("args".into(), args.into())];

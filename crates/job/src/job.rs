@@ -59,7 +59,7 @@ impl Job {
         }
         let job = Self { spec, vocab: data.vocab(), data_digest: data.digest(), upload: None };
         let job = earlier.and_then(|earlier| job.with_probe_of(earlier)).unwrap_or(job);
-        job.check_tuning()?;
+        job.check_tuning(earlier.is_none() && job.spec.fork.is_none())?;
         job.spec.check_storable().map(|()| job)
     }
 
@@ -96,6 +96,10 @@ impl Job {
             job.spec.data.carries_quotas = None;
             jobs.push(job);
         }
+        for mut job in jobs.clone().into_iter().filter(|job| job.spec.model.frozen_in_f32.is_some()) {
+            job.spec.model.frozen_in_f32 = None;
+            jobs.push(job);
+        }
         jobs
     }
 
@@ -104,6 +108,9 @@ impl Job {
         let mut spec = self.spec.clone();
         spec.data.packing.get_or_insert(Packing::Wrapped);
         spec.pin_arithmetic();
+        if spec.freezes_weights() && spec.init.is_some() {
+            spec.model.frozen_in_f32.get_or_insert_default();
+        }
         if spec.has_many_phases() {
             spec.data.carries_quotas.get_or_insert(false);
         }

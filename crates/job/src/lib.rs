@@ -20,6 +20,7 @@ mod fork_data;
 mod history_size;
 mod init;
 mod init_defaults;
+mod init_tokenizer;
 mod job;
 mod key_order;
 mod limits;

@@ -126,6 +126,7 @@ impl JobSpec {
         spec.data.carries_quotas.take_if(|is_set| !*is_set);
         (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
         spec.model.family.take_if(|family| *family == Family::usual_for(self.model.gate));
+        spec.model.frozen_in_f32.take_if(|weights| *weights == Default::default());
         spec.numerics = spec.numerics.without_plain_values();
         spec.numerics.tiny_gradients.take_if(|is_set| !*is_set);
         let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
@@ -138,6 +139,7 @@ impl JobSpec {
     /// Whether it has a key that processes of protocol 14 cannot read.
     pub fn has_keys_of_protocol_15(&self) -> bool {
         self.data.carries_quotas.is_some()
+            || self.model.frozen_in_f32.is_some()
             || self.data.position.as_ref().is_some_and(|it| !it.left_sources.is_empty())
     }
 

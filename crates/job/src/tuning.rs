@@ -1,7 +1,7 @@
 //! What `model.freeze` and `[lora]` need of a job's other keys.
 
-use trimtab_model::LoraConfig;
-use trimtab_model::weights::{AdaptedFolder, adapter_config_json, with_twin_experts};
+use trimtab_model::weights::{AdaptedFolder, ModelFolder, adapter_config_json, with_twin_experts};
+use trimtab_model::{FrozenInF32, LoraConfig, ModelLayout};
 
 use crate::{Job, JobError, JobSpec};
 
@@ -9,6 +9,33 @@ impl JobSpec {
     /// Whether any weights are frozen. Every saved step then shares their files with earlier ones.
     pub fn freezes_weights(&self) -> bool {
         self.lora.is_some() || !self.model.freeze.is_empty()
+    }
+
+    /// The default of `model.frozen_in_f32` for a job that starts from `folder`.
+    ///
+    /// PEFT adds adapters to the folder's weights as they are, so a job with adapters rounds none. A job without them keeps
+    /// the routers of a model that is otherwise in bfloat16.
+    pub(crate) fn frozen_weights_that_need_f32(
+        &self,
+        folder: &ModelFolder,
+        vocab: usize,
+    ) -> Result<Option<FrozenInF32>, JobError> {
+        if !self.freezes_weights() {
+            return Ok(None);
+        }
+        let layout =
+            ModelLayout::new(&self.model, vocab).for_training(&self.model, self.lora.as_ref(), false);
+        let mut needed = None;
+        for (name, shape) in layout.weights(&self.model, vocab) {
+            if folder.is_finer_than_bf16(&name, &shape)? {
+                match layout.routers().find(|router| router.name == name) {
+                    Some(router) if router.is_frozen => needed = Some(FrozenInF32::Routers),
+                    Some(_) => {}
+                    None => return Ok(self.lora.is_some().then_some(FrozenInF32::All)),
+                }
+            }
+        }
+        Ok(needed)
     }
 
     pub(crate) fn check_tuning_keys(&self) -> Result<(), JobError> {
@@ -60,7 +87,7 @@ impl Job {
     }
 
     /// Compares those keys with the model's tensors, which takes too long to do whenever a job is read.
-    pub(crate) fn check_tuning(&self) -> Result<(), JobError> {
+    pub(crate) fn check_tuning(&self, is_new: bool) -> Result<(), JobError> {
         let spec = &self.spec;
         if !spec.freezes_weights() {
             return Ok(());
@@ -70,7 +97,10 @@ impl Job {
             Some(lora) => layout.check_targets(lora)?,
             None => layout.check_frozen(&spec.model, self.vocab)?,
         }
-        if spec.absorbs_bias() && spec.balance.moves_bias() && layout.has_frozen_router() {
+        if is_new && spec.balance.moves_bias() {
+            layout.check_bias_is_not_named(&spec.model, self.vocab)?;
+        }
+        if spec.absorbs_bias() && spec.balance.moves_bias() && layout.routers().any(|it| it.is_frozen) {
             let problem = format!(
                 "moves a bias, which the family {} can keep only in its routers' weights, and those are frozen: set it to \"none\"",
                 spec.model.family().name()

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
-use crate::{Family, RopeScaling, SCALE_BLOCK};
+use crate::{Family, FrozenInF32, RopeScaling, SCALE_BLOCK};
 use serde::{Deserialize, Serialize};
 
 /// A key of the job file whose value cannot be used.
@@ -136,6 +136,8 @@ pub struct ModelConfig {
     /// Patterns of the names of the tensors that are not trained.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub freeze: Vec<String>,
+    /// The frozen weights that are not rounded to bfloat16. Binding a new job takes it from the initial weights.
+    pub frozen_in_f32: Option<FrozenInF32>,
     /// A folder with a `model.py`, which takes the place of the built-in model.
     pub code: Option<PathBuf>,
     /// Keyword arguments for that file's `model`.
@@ -208,6 +210,7 @@ impl Default for ModelConfig {
             document_mask: false,
             end_of_text: None,
             freeze: Vec::new(),
+            frozen_in_f32: None,
             code: None,
             args: toml::Table::new(),
             digest: None,

@@ -2,6 +2,8 @@
 //!
 //! A description depends on the job file and the vocabulary alone, and is cheap to make.
 
+use trimtab_numerics::Precision;
+
 /// A model's shape and costs.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ModelDescription {
@@ -19,6 +21,8 @@ pub struct ModelDescription {
     pub expert: ChunkSize,
     /// By MoE layer, whether its routed experts are frozen.
     pub frozen_experts: Vec<bool>,
+    /// Whether those that are frozen are held in f32.
+    pub freezes_experts_in_f32: bool,
     /// The second chunk of every routed expert, if they have adapters.
     pub expert_adapters: Option<ChunkSize>,
     /// The size of one expert's [`Weights`](crate::Weights).
@@ -60,15 +64,24 @@ pub struct ChunkSize {
     pub parameters: usize,
     /// `f32` values in the whole state. The optimizer's values start as zeros. A frozen chunk has none.
     pub state_values: usize,
+    /// Whether it is frozen and held in f32. Other frozen weights are bfloat16.
+    pub is_frozen_in_f32: bool,
 }
 
 impl ChunkSize {
-    /// The size of a frozen weight, which is a bfloat16.
-    pub const FROZEN_BYTES: u64 = 2;
+    /// A chunk that gets a gradient.
+    pub fn trained(parameters: usize, state_values: usize) -> Self {
+        Self { parameters, state_values, is_frozen_in_f32: false }
+    }
 
     /// A chunk that gets no gradient, and never changes.
-    pub fn frozen(parameters: usize) -> Self {
-        Self { parameters, state_values: 0 }
+    pub fn frozen(parameters: usize, is_frozen_in_f32: bool) -> Self {
+        Self { parameters, state_values: 0, is_frozen_in_f32 }
+    }
+
+    /// The type in which its weights are saved.
+    pub fn precision(self) -> Precision {
+        if self.is_frozen() && !self.is_frozen_in_f32 { Precision::Bf16 } else { Precision::F32 }
     }
 
     /// Whether it is such a chunk.
@@ -93,7 +106,7 @@ impl ChunkSize {
 
     /// That length if it is frozen, or else 0.
     pub fn frozen_bytes(self) -> u64 {
-        (self.parameters - self.trained_parameters()) as u64 * Self::FROZEN_BYTES
+        (self.parameters - self.trained_parameters()) as u64 * self.precision().value_bytes() as u64
     }
 }
 
@@ -133,7 +146,7 @@ impl ModelDescription {
     pub fn size_of(&self, chunk: ChunkId) -> ChunkSize {
         match chunk {
             ChunkId::Expert { layer, .. } if self.frozen_experts[layer] => {
-                ChunkSize::frozen(self.expert.parameters)
+                ChunkSize::frozen(self.expert.parameters, self.freezes_experts_in_f32)
             }
             ChunkId::Expert { .. } => self.expert,
             ChunkId::Adapters { .. } => self.expert_adapters.expect("the experts have adapters"),

@@ -45,8 +45,8 @@ pub use gradient::{
     ChunkGradient, GradientSums, SCALE_BLOCK, SuspendedGradient, UnitGradient, comparable_bits,
 };
 pub use layout::{
-    BottleneckOffsets, ExpansionOffsets, LayerOffsets, Layout, ModelLayout, ProjectionOffsets, QkvOffsets,
-    Role, Tensor, TensorPart,
+    BottleneckOffsets, ExpansionOffsets, FrozenInF32, LayerOffsets, Layout, ModelLayout, ProjectionOffsets,
+    QkvOffsets, Role, Tensor, TensorPart,
 };
 pub use lora::{Adapter, LoraConfig};
 pub use metrics::{METRICS_MAX, MetricSums};

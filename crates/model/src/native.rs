@@ -5,7 +5,7 @@
 use trimtab_numerics::{IntegerFactors, LANES, Path, Precision, Products, Right, SavedMatrix, SparseMatrix};
 
 use crate::{
-    ChunkSize, Layout, LoraConfig, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig,
+    ChunkSize, FrozenInF32, Layout, LoraConfig, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig,
     OptimizerKind, Role, Stage, Tensor,
 };
 
@@ -95,9 +95,9 @@ impl NativeJob<'_> {
             let is_head = stage == moe_layers;
             let layers = if stage == 0 { dense_layers + 1 } else { usize::from(!is_head) };
             let other_macs = layers * attention_macs + if is_head { hidden * head_words } else { 0 };
-            let size = |chunk: &std::ops::Range<usize>| match layout.stages[stage].is_frozen_at(chunk.start) {
-                true => ChunkSize::frozen(chunk.len()),
-                false => chunk_size(chunk.len()),
+            let size = |chunk: &std::ops::Range<usize>| match layout.stages[stage].tensor_at(chunk.start) {
+                tensor if tensor.is_frozen => ChunkSize::frozen(chunk.len(), tensor.is_frozen_in_f32),
+                _ => chunk_size(chunk.len()),
             };
             let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
                 + if stage == layout.head.0 { linear_bytes(products, vocab, hidden) } else { 0 };
@@ -130,6 +130,7 @@ impl NativeJob<'_> {
             head_stage: layout.head.0,
             expert: chunk_size(layout.expert.parameters()),
             frozen_experts: layout.frozen_experts.clone(),
+            freezes_experts_in_f32: self.model.frozen_in_f32 == Some(FrozenInF32::All),
             expert_adapters: (adapter_parameters > 0).then(|| chunk_size(adapter_parameters)),
             expert_weights_bytes: layout.expert_of(0).tensors().iter().map(tensor_bytes).sum::<usize>()
                 as u64,
@@ -152,7 +153,7 @@ fn matrix_macs(layout: &Layout) -> usize {
 }
 
 fn chunk_size(parameters: usize) -> ChunkSize {
-    ChunkSize { parameters, state_values: parameters * STATE_VALUES_PER_PARAMETER }
+    ChunkSize::trained(parameters, parameters * STATE_VALUES_PER_PARAMETER)
 }
 
 /// The exponentials and, if they take several bands, the head's gradient, for a token chunk of a thousand tokens or one sequence.

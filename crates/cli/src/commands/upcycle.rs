@@ -1,17 +1,18 @@
 //! `trimtab upcycle`: turns a dense model's folder into that of a model with experts.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
 use trimtab_data::StagedFolder;
+use trimtab_data::pretrained::copy_tokenizer;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::weights::{ExportFile, ModelFolder, Upcycled};
 
-use crate::hub::{FILES_BESIDE_A_MODEL, HubName};
+use crate::hub::HubName;
 use crate::output::Output;
 
 #[derive(clap::Args)]
@@ -51,16 +52,14 @@ pub fn run(Args { mut dense, out, experts, top_k, seed }: Args, output: Output) 
     let model = ModelFolder::open(&dense)
         .and_then(|it| Upcycled::new(it, experts.into(), top_k.into()))
         .bad_input()?;
-    for name in FILES_BESIDE_A_MODEL.into_iter().chain(["merges.txt", "vocab.json", "tokenizer.model"]) {
-        let source = dense.join(name);
-        if source.is_file() {
-            // `fs::copy` would also copy the permissions of a cache, which may be read-only.
-            let mut file = File::open(&source).with_context(|| source.display().to_string()).bad_input()?;
-            io::copy(&mut file, &mut File::create(staged.path().join(name))?)?;
-        }
+    fs::write(staged.path().join(ExportFile::Config.name()), model.config_json())?;
+    copy_tokenizer(&dense, staged.path()).map_err(super::data::failure)?;
+    let generation = dense.join(ExportFile::GenerationConfig.name());
+    if generation.is_file() {
+        let settings = fs::read(&generation).with_context(|| generation.display().to_string()).bad_input()?;
+        fs::write(staged.path().join(ExportFile::GenerationConfig.name()), settings)?;
     }
     write_weights(&model, seed, &staged.path().join(ExportFile::Weights.name()))?;
-    fs::write(staged.path().join(ExportFile::Config.name()), model.config_json())?;
     staged.finish(ExportFile::Config.name())?;
     if top_k == 1 {
         output.note("warning: with --top-k 1 every gate is 1, so the loss cannot train the routers");

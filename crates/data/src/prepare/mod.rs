@@ -4,15 +4,12 @@
 //! - Memory is bounded, whatever the size of the corpus or of a file: one thread reads and cuts
 //!   the text into pieces, while all others tokenize the pieces before.
 
-mod added_tokens;
 mod chat;
-mod classes;
 mod files;
 mod jinja;
 mod listing;
 mod parquet_json;
 mod pieces;
-mod pretrained;
 mod records;
 mod sample;
 mod sniff;
@@ -33,9 +30,9 @@ use rayon::prelude::*;
 use self::chat::ChatEncoder;
 use self::files::{Format, InputFile, OnRead};
 use self::pieces::Pieces;
-use self::pretrained::Pretrained;
 use self::source::Source;
 use self::tokenizer::Tokenizer;
+use crate::pretrained::Pretrained;
 use crate::s3::Upload;
 use crate::{DataError, Dataset, DatasetWriter, decoded, is_s3, writer};
 

@@ -18,7 +18,7 @@ use tokenizers_trainer::pre_tokenizers::byte_level::ByteLevel;
 use tokenizers_trainer::pre_tokenizers::whitespace::WhitespaceSplit;
 
 use super::pieces::Piece;
-use super::pretrained::Pretrained;
+use crate::pretrained::Pretrained;
 use crate::special_tokens::{END_OF_TEXT_SPELLINGS, added_token};
 use crate::{DataError, Dataset, SpecialTokens, Token, VOCAB_MAX};
 

@@ -151,10 +151,11 @@ impl Chunks {
 
     /// The shape of the working copy of a chunk that is known to hold weights.
     pub fn copy_shape(&self, chunk: u32) -> CopyShape {
+        let size = self.description.size_of(self.id(chunk));
         CopyShape {
-            parameters: self.parameters(chunk),
-            is_exact: self.has_exact_weights,
-            is_frozen: self.is_frozen(chunk),
+            parameters: size.parameters,
+            is_exact: if size.is_frozen() { size.is_frozen_in_f32 } else { self.has_exact_weights },
+            is_frozen: size.is_frozen(),
         }
     }
 

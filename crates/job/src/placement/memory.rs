@@ -95,6 +95,7 @@ pub(super) struct MemoryModel<'a> {
     /// By dense stage.
     pub stage_parameters: Vec<u64>,
     pub trained_stage_parameters: Vec<u64>,
+    frozen_stage_bytes: Vec<u64>,
     /// How all hosts together save.
     saving: SavePlan,
 }
@@ -110,6 +111,9 @@ impl<'a> MemoryModel<'a> {
             layout: job.batch_layout(),
             state,
             frozen,
+            frozen_stage_bytes: (model.stages.iter())
+                .map(|stage| stage.chunks.iter().map(|it| it.frozen_bytes()).sum())
+                .collect(),
             trained_stage_parameters: model.stages.iter().map(trained).collect(),
             saving: SavePlan::new(job, 1),
             row_bytes: RowFormat::new(job.spec.exchange.precision, model.hidden).bytes() as u64,
@@ -262,8 +266,9 @@ impl<'a> MemoryModel<'a> {
         let (dense, experts) =
             (stages().map(|(_, parameters)| parameters).sum::<u64>(), stretched(holding.experts));
         let (held, trained_experts) = self.trained(holding, experts);
-        let frozen = holding.stages.iter().map(|&it| self.stage_parameters[it]).sum::<u64>() - dense
-            + (experts - trained_experts) * expert_parameters;
+        let frozen_expert = ChunkSize::frozen(model.expert.parameters, model.freezes_experts_in_f32);
+        let frozen_bytes = holding.stages.iter().map(|&it| self.frozen_stage_bytes[it]).sum::<u64>()
+            + (experts - trained_experts) * frozen_expert.bytes();
         let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as u64;
         let in_flight = plan.microbatches_in_flight.min(share.microbatches);
 
@@ -337,7 +342,7 @@ impl<'a> MemoryModel<'a> {
             + activation_bytes
             + ending_bytes.max(save_bytes + lot_bytes + cross_check_bytes)
             + (routers * model.experts) as u64 * STATISTICS_BYTES_PER_EXPERT;
-        [held * self.copy_bytes() + frozen * ChunkSize::FROZEN_BYTES + scratch_bytes, pass_bytes]
+        [held * self.copy_bytes() + frozen_bytes + scratch_bytes, pass_bytes]
     }
 
     /// The weights that get a gradient on a host with so many `experts`, and the experts that are not frozen.

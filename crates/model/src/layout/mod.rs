@@ -15,6 +15,7 @@ use trimtab_numerics::tiles;
 use crate::families::Tensors;
 use crate::{Adapter, ChunkId, LoraConfig, ModelConfig};
 pub use layer::{BottleneckOffsets, ExpansionOffsets, LayerOffsets, ProjectionOffsets, QkvOffsets};
+pub use tuning::FrozenInF32;
 
 /// Small enough that every host owns a similar share of a small model's dense parameters.
 const CHUNK_PARAMETERS: usize = 1 << 14;
@@ -39,6 +40,8 @@ pub struct Tensor {
     pub role: Role,
     /// Whether it keeps the values that the job began with.
     pub is_frozen: bool,
+    /// Whether it is frozen and held in f32.
+    pub is_frozen_in_f32: bool,
 }
 
 /// What a tensor is for, which decides how it is initialised and updated.
@@ -99,7 +102,14 @@ impl Layout {
         let start = self.parameters();
         let range = start..start + shape.iter().product::<usize>();
         let name = format!("{name}.{}", if role == Role::Bias { "bias" } else { "weight" });
-        self.tensors.push(Tensor { name, shape: shape.to_vec(), range, role, is_frozen: false });
+        self.tensors.push(Tensor {
+            name,
+            shape: shape.to_vec(),
+            range,
+            role,
+            is_frozen: false,
+            is_frozen_in_f32: false,
+        });
         start
     }
 
@@ -124,7 +134,8 @@ impl Layout {
             false if whole_matrices => cut_between_matrices(alike, chunk_parameters),
             false => cut_around_router(alike, chunk_parameters),
         };
-        self.tensors.chunk_by(|a, b| a.is_frozen == b.is_frozen).flat_map(cut).collect()
+        let form = |tensor: &Tensor| (tensor.is_frozen, tensor.is_frozen_in_f32);
+        self.tensors.chunk_by(|a, b| form(a) == form(b)).flat_map(cut).collect()
     }
 }
 
@@ -237,8 +248,8 @@ impl ModelLayout {
         }
     }
 
-    /// The same vectors with what a job freezes and adds, cut as for [`Layout::cut`].
-    pub(crate) fn for_training(
+    /// The same vectors with what a job freezes and adds, cut into chunks. With `whole_matrices`, each of Muon's lies in one.
+    pub fn for_training(
         mut self,
         config: &ModelConfig,
         lora: Option<&LoraConfig>,
@@ -248,12 +259,13 @@ impl ModelLayout {
             ..LARGE_MODEL_PARAMETERS => CHUNK_PARAMETERS,
             dense => dense.div_ceil(DENSE_CHUNKS_WANTED).next_power_of_two().max(LARGE_CHUNK_PARAMETERS),
         };
+        let in_f32 = config.frozen_in_f32.unwrap_or_default();
         if let Some(lora) = lora {
-            self.freeze(|_| true);
+            self.freeze(|_| true, in_f32);
             self.add_adapters(lora);
         } else if !config.freeze.is_empty() {
             let patterns = config.freeze_patterns().expect("the configuration is valid");
-            self.freeze(|name| patterns.iter().any(|pattern| pattern.matches(name)));
+            self.freeze(|name| patterns.iter().any(|pattern| pattern.matches(name)), in_f32);
         }
         Self {
             chunks: self.stages.iter().map(|stage| stage.cut(chunk_parameters, whole_matrices)).collect(),

@@ -5,6 +5,7 @@
 //! - The routed experts of one layer are frozen together, and those of all layers have the same adapters.
 
 use glob::Pattern;
+use serde::{Deserialize, Serialize};
 
 use super::{Layout, ModelLayout, Role, Tensor, span};
 use crate::config::require;
@@ -16,6 +17,19 @@ const FREEZE: &str = "model.freeze";
 const TARGETS: &str = "lora.targets";
 /// The tensors in which transformers stacks a layer's routed experts once it has loaded them.
 const STACKED: [&str; 2] = ["gate_up_proj", "down_proj"];
+
+/// Which frozen weights are held in f32. The others are rounded to bfloat16.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FrozenInF32 {
+    /// None of them.
+    #[default]
+    None,
+    /// The routers, which transformers keeps in f32 in some families.
+    Routers,
+    /// All of them.
+    All,
+}
 
 impl ModelConfig {
     pub(crate) fn freeze_patterns(&self) -> Result<Vec<Pattern>, ConfigError> {
@@ -58,16 +72,23 @@ impl Layout {
 
     /// Whether the tensor at `offset` is frozen.
     pub fn is_frozen_at(&self, offset: usize) -> bool {
-        self.tensors[self.tensors.partition_point(|tensor| tensor.range.end <= offset)].is_frozen
+        self.tensor_at(offset).is_frozen
     }
 
-    fn freeze(&mut self, is_named: impl Fn(&str) -> bool) {
+    pub(crate) fn tensor_at(&self, offset: usize) -> &Tensor {
+        &self.tensors[self.tensors.partition_point(|tensor| tensor.range.end <= offset)]
+    }
+
+    fn freeze(&mut self, is_named: impl Fn(&str) -> bool, in_f32: FrozenInF32) {
         let mut is_frozen = false;
         for tensor in &mut self.tensors {
             if tensor.role != Role::RouterInput {
                 is_frozen = is_named(&tensor.name);
             }
+            let is_router = matches!(tensor.role, Role::Router | Role::RouterInput);
             tensor.is_frozen = is_frozen;
+            tensor.is_frozen_in_f32 =
+                is_frozen && (in_f32 == FrozenInF32::All || in_f32 == FrozenInF32::Routers && is_router);
         }
     }
 
@@ -87,14 +108,22 @@ impl ModelLayout {
         if self.frozen_experts[layer] { &self.frozen_expert } else { &self.expert }
     }
 
-    /// Whether any router is frozen.
-    pub fn has_frozen_router(&self) -> bool {
-        self.dense_tensors().any(|tensor| tensor.role == Role::Router && tensor.is_frozen)
+    /// The tensors of an export, without the selection biases, which come last.
+    pub fn weights(&self, config: &ModelConfig, vocab: usize) -> weights::TensorList {
+        let mut tensors = weights::tensors(config, vocab);
+        tensors
+            .truncate(tensors.len() - (0..config.moe_layers()).filter_map(|it| self.bias_tensor(it)).count());
+        tensors
     }
 
-    pub(super) fn freeze(&mut self, is_named: impl Fn(&str) -> bool) {
-        self.stages.iter_mut().for_each(|stage| stage.freeze(&is_named));
-        self.frozen_expert.freeze(|_| true);
+    /// The routers' matrices.
+    pub fn routers(&self) -> impl Iterator<Item = &Tensor> {
+        self.dense_tensors().filter(|tensor| tensor.role == Role::Router)
+    }
+
+    pub(super) fn freeze(&mut self, is_named: impl Fn(&str) -> bool, in_f32: FrozenInF32) {
+        self.stages.iter_mut().for_each(|stage| stage.freeze(&is_named, in_f32));
+        self.frozen_expert.freeze(|_| true, in_f32);
         let is_frozen =
             |layer| self.parts_of(ChunkId::Expert { layer, expert: 0 }).any(|it| is_named(&it.name));
         self.frozen_experts = (0..self.frozen_experts.len()).map(is_frozen).collect();
@@ -155,6 +184,18 @@ impl ModelLayout {
         let remedy = "names only one of the routed experts' gate and up projections, which share an adapter: name both, or \
                       gate_up_proj";
         require(gate == up, TARGETS, remedy.into())
+    }
+
+    /// For a job whose controller moves the selection bias: fails if a pattern of `model.freeze` names nothing else.
+    pub fn check_bias_is_not_named(&self, config: &ModelConfig, vocab: usize) -> Result<(), ConfigError> {
+        let others = self.weights(config, vocab);
+        config.freeze_patterns()?.iter().try_for_each(|pattern| {
+            let remedy = format!(
+                "has {:?}, which matches only the bias that balance.controller moves: set that key to \"none\"",
+                pattern.as_str()
+            );
+            require(others.iter().any(|(name, _)| pattern.matches(name)), FREEZE, remedy)
+        })
     }
 
     /// Fails unless `model.freeze` has frozen exactly what it names, and left something to train. It reads every expert's names.

@@ -245,6 +245,7 @@ impl Probe {
             head_stage: 0,
             expert: chunk_size([expert, self.expert_optimizer_values]),
             frozen_experts: vec![false; model.layers],
+            freezes_experts_in_f32: false,
             expert_adapters: None,
             expert_weights_bytes: F32_BYTES * expert as u64,
             dense_macs_per_token,
@@ -258,5 +259,5 @@ impl Probe {
 
 /// A chunk's state is its weights, the optimizer's values, and the mean square of each block's recent gradients.
 fn chunk_size([parameters, optimizer_values]: [usize; 2]) -> ChunkSize {
-    ChunkSize { parameters, state_values: parameters + optimizer_values + parameters.div_ceil(SCALE_BLOCK) }
+    ChunkSize::trained(parameters, parameters + optimizer_values + parameters.div_ceil(SCALE_BLOCK))
 }

@@ -17,6 +17,7 @@ type Keys = Map<String, Value>;
 /// A quarter of what a stored job file may hold.
 const BYTES_MAX: usize = 64 << 10;
 const TEMPLATE_FILE: &str = "chat_template.jinja";
+const TOOL_USE_FILE: &str = "additional_chat_templates/tool_use.jinja";
 const TEMPLATE: &str = "chat_template";
 const CONTEXT: &str = "max_position_embeddings";
 pub(super) const EOS: &str = "eos_token_id";
@@ -57,7 +58,8 @@ impl BaseModel {
         if data_has_template {
             tokenizer.remove(TEMPLATE);
         } else if let Some(template) = folder.text_in(TEMPLATE_FILE)? {
-            tokenizer.insert(TEMPLATE.into(), template.into());
+            let both = |tool_use| json!([{"name": "default", "template": template}, {"name": "tool_use", "template": tool_use}]);
+            tokenizer.insert(TEMPLATE.into(), folder.text_in(TOOL_USE_FILE)?.map_or(json!(template), both));
         }
         // transformers writes 10^30 for a tokenizer without a limit.
         tokenizer.retain(|_, value| !value.is_f64());

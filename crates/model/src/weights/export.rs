@@ -3,12 +3,18 @@
 //! They depend on the weights, the model's sizes, its base model's settings and the tokenizer alone: no step, time or
 //! job is written into them.
 
+use std::fs;
+use std::path::Path;
+
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::torch::Code;
 use crate::weights::base::EOS;
+use crate::weights::import::has_its_tensors;
 use crate::weights::same_config::computes_with_eos;
 use crate::weights::{BaseModel, TensorList};
 
@@ -56,6 +62,15 @@ impl ExportFile {
     /// Whether it holds tensors, and so differs from step to step.
     pub fn has_tensors(self) -> bool {
         matches!(self, Self::Weights | Self::AdapterWeights)
+    }
+
+    /// Whether the file at `path`, which is one of this kind, has its end. Each kind shows where that is.
+    pub fn is_whole_at(self, path: &Path) -> bool {
+        match self {
+            Self::Weights | Self::AdapterWeights => has_its_tensors(path),
+            Self::Code => fs::read_to_string(path).is_ok_and(|text| Code::try_from(text).is_ok()),
+            _ => fs::read(path).is_ok_and(|text| serde_json::from_slice::<IgnoredAny>(&text).is_ok()),
+        }
     }
 
     /// The file with this [`name`](Self::name).

@@ -18,11 +18,13 @@ use safetensors::tensor::{Metadata, TensorInfo};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use serde_json::{Map, Value};
+use trimtab_numerics::tiles;
 
 use crate::weights::twin::{has_a_row_for_each_expert, twin_of};
 use crate::weights::{ExportFile, FolderError, TensorList, TensorSum};
 
-const INDEX_FILE: &str = "model.safetensors.index.json";
+/// Says which shard has each tensor.
+pub const INDEX_FILE: &str = "model.safetensors.index.json";
 const ADAPTER_FILE: &str = "adapter_config.json";
 /// As in the safetensors library.
 const JSON_BYTES_MAX: u64 = 100_000_000;
@@ -101,7 +103,7 @@ impl ModelFolder {
     /// The same, with every file opened by `open`.
     pub fn open_with(path: &Path, open: OpenFile) -> Result<Self, FolderError> {
         let (mut shards, mut tensors, mut repeated) = (Vec::new(), BTreeMap::new(), None);
-        let mut room = HeaderRoom { bytes: JSON_BYTES_MAX, values: HEADER_VALUES_MAX };
+        let mut room = HeaderRoom::default();
         for name in shard_names(path, &open)? {
             let path = path.join(name);
             let (file, data_offset, metadata) =
@@ -118,7 +120,7 @@ impl ModelFolder {
 
     /// Fails if transformers may load other weights from the folder, or its owner may have meant others.
     pub fn check_unambiguous(&self) -> Result<(), FolderError> {
-        let has = |name: &str| has_file(&self.path, name, &self.open);
+        let has = |name: &str| self.has_file(name);
         if has(ADAPTER_FILE)? {
             return Err(self
                 .error(format!("has an {ADAPTER_FILE}; merge the adapter into the weights, or remove it")));
@@ -139,6 +141,11 @@ impl ModelFolder {
         }
         let Some(name) = &self.repeated else { return Ok(()) };
         Err(self.error(format!("has {name} in one shard, and so has another shard; save the model again")))
+    }
+
+    /// Fails if this is the export of a job with code of its own, which may have changed what the class computes.
+    pub fn check_needs_no_code(&self) -> Result<(), FolderError> {
+        check_needs_no_code(&self.config()?).map_err(|problem| self.error(problem.into()))
     }
 
     /// Fails if transformers may read `config.json` as another model than [`Self::read_config`] does.
@@ -217,7 +224,7 @@ impl ModelFolder {
     }
 
     /// Its `config.json`, or null if it has none.
-    pub(crate) fn config(&self) -> Result<Value, FolderError> {
+    pub fn config(&self) -> Result<Value, FolderError> {
         let path = self.path.join(ExportFile::Config.name());
         Ok(read_if_present(&path, &self.open, read_json)?.unwrap_or_default())
     }
@@ -228,8 +235,13 @@ impl ModelFolder {
         read_if_present(&self.path.join(file.name()), &self.open, read)
     }
 
+    /// Whether it has a file of this name.
+    pub fn has_file(&self, name: &str) -> Result<bool, FolderError> {
+        has_file(&self.path, name, &self.open)
+    }
+
     /// The text of one of its files, if it has that.
-    pub(super) fn text_in(&self, name: &str) -> Result<Option<String>, FolderError> {
+    pub fn text_in(&self, name: &str) -> Result<Option<String>, FolderError> {
         let read = |file| String::from_utf8(read_text(file)?).map_err(io::Error::other);
         read_if_present(&self.path.join(name), &self.open, read)
     }
@@ -277,13 +289,6 @@ impl ModelFolder {
 
     pub(crate) fn error(&self, problem: String) -> FolderError {
         FolderError::new(&self.path, problem)
-    }
-
-    /// Whether the folder has a tokenizer that numbers tokens differently from `tokenizer_json`.
-    pub fn has_other_tokenizer(&self, tokenizer_json: &[u8]) -> Result<bool, FolderError> {
-        let path = self.path.join(ExportFile::Tokenizer.name());
-        let ours = read_if_present(&path, &self.open, |file| vocabulary(&read_text(file)?))?;
-        Ok(ours.is_some_and(|ours| ours != vocabulary(tokenizer_json).unwrap_or_default()))
     }
 
     /// Whether the folder's tokenizer and `tokenizer_json` have an added token under different numbers.
@@ -347,6 +352,21 @@ impl ModelFolder {
         Ok(TensorSum::of(name, first, values))
     }
 
+    /// Whether a tensor has a value that no bfloat16 holds.
+    pub fn is_finer_than_bf16(&self, name: &str, shape: &[usize]) -> Result<bool, FolderError> {
+        if self.tensors.get(name).is_some_and(|(_, info)| info.dtype == Dtype::BF16) {
+            return Ok(false);
+        }
+        for piece in tiles(shape.iter().product(), READ_VALUES) {
+            let mut values = vec![0.0; piece.len()];
+            self.read(name, shape, piece.start, &mut values)?;
+            if values.iter().any(|&value| bf16::from_f32(value).to_f32() != value) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Reads all of `tensors`, and gives their digest.
     pub fn digest(&self, tensors: TensorList) -> Result<String, FolderError> {
         let (mut sum, mut values) = (TensorSum::default(), vec![0.0; READ_VALUES]);
@@ -357,6 +377,17 @@ impl ModelFolder {
             }
         }
         Ok(sum.digest())
+    }
+}
+
+/// [`ModelFolder::check_needs_no_code`] for the keys of a `config.json`.
+pub fn check_needs_no_code(config: &Value) -> Result<(), &'static str> {
+    match config.get("trimtab") {
+        Some(job) if !job["args"]["config_json"].is_string() => Err(
+            "is the export of a job with its own model; set model.code to the folder `code` in it, and model.args to \
+             the `args` in its config.json. If that code changes nothing of its class, remove the key `trimtab` there",
+        ),
+        _ => Ok(()),
     }
 }
 
@@ -402,6 +433,17 @@ struct HeaderRoom {
     values: usize,
 }
 
+impl Default for HeaderRoom {
+    fn default() -> Self {
+        Self { bytes: JSON_BYTES_MAX, values: HEADER_VALUES_MAX }
+    }
+}
+
+/// Whether a file of safetensors is as long as its header says.
+pub(super) fn has_its_tensors(path: &Path) -> bool {
+    open_any_file()(path).and_then(|file| read_header(file, &mut HeaderRoom::default())).is_ok()
+}
+
 /// The file, where its data starts, and what lies there.
 fn read_header(file: FolderFile, room: &mut HeaderRoom) -> io::Result<(FolderFile, u64, Metadata)> {
     let mut length = [0; 8];
@@ -441,9 +483,12 @@ fn read_text(file: FolderFile) -> io::Result<Vec<u8>> {
 }
 
 /// Parsed JSON can take a hundred times the memory of its text, so that is estimated first.
-fn parse_json(text: &[u8]) -> io::Result<Value> {
+///
+/// The `Infinity` and `NaN` that Python writes become the objects with which transformers 5 spells them.
+pub fn parse_json(text: &[u8]) -> io::Result<Value> {
     let (mut parsed_bytes, mut is_in_string, mut is_escaped) = (0, false, false);
-    for byte in text {
+    let mut bare_floats = Vec::new();
+    for (at, byte) in text.iter().enumerate() {
         match byte {
             _ if is_escaped => is_escaped = false,
             b'\\' => is_escaped = true,
@@ -452,29 +497,30 @@ fn parse_json(text: &[u8]) -> io::Result<Value> {
             b',' | b':' => parsed_bytes += 48,
             b'[' => parsed_bytes += 144,
             b'{' => parsed_bytes += 640,
+            b'I' | b'N' => {
+                let word =
+                    ["Infinity", "NaN"].into_iter().find(|word| text[at..].starts_with(word.as_bytes()));
+                bare_floats
+                    .extend(word.map(|word| at - usize::from(text[..at].ends_with(b"-"))..at + word.len()));
+                parsed_bytes += 640;
+            }
             _ => {}
         }
+        if parsed_bytes > PARSED_BYTES_MAX {
+            return Err(io::Error::other("it has too many values"));
+        }
     }
-    if parsed_bytes > PARSED_BYTES_MAX {
-        return Err(io::Error::other("it has too many values"));
+    if bare_floats.is_empty() {
+        return Ok(serde_json::from_slice(text)?);
     }
-    Ok(serde_json::from_slice(text)?)
-}
-
-/// How a tokenizer numbers its tokens; null if it does not say.
-fn vocabulary(tokenizer_json: &[u8]) -> io::Result<Value> {
-    #[derive(Deserialize)]
-    struct Tokenizer<'a> {
-        #[serde(borrow)]
-        model: Option<Model<'a>>,
+    let (mut json, mut copied) = (Vec::new(), 0);
+    for word in bare_floats {
+        let before = text.get(copied..word.start).unwrap_or_default();
+        copied = word.end;
+        json.extend([before, br#"{"__float__":""#, &text[word], br#""}"#].concat());
     }
-    #[derive(Deserialize)]
-    struct Model<'a> {
-        #[serde(borrow)]
-        vocab: Option<&'a RawValue>,
-    }
-    let vocab = serde_json::from_slice::<Tokenizer>(tokenizer_json)?.model.and_then(|model| model.vocab);
-    vocab.map_or(Ok(Value::Null), |vocab| parse_json(vocab.get().as_bytes()))
+    json.extend(&text[copied..]);
+    Ok(serde_json::from_slice(&json)?)
 }
 
 /// The numbers of a tokenizer's added tokens, which its vocabulary need not have.

@@ -21,7 +21,7 @@ pub use export::{
     ExportDtype, ExportFile, TOKENIZER_MODULE, config_json, generation_config_json, safetensors_header,
     tokenizer_config_json,
 };
-pub use import::{FolderFile, ModelFolder, OpenFile};
+pub use import::{FolderFile, INDEX_FILE, ModelFolder, OpenFile, check_needs_no_code, parse_json};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
 pub use peft::{AdapterGroup, adapter_config_json};
 pub use twin::{twin_tensors, with_twin_experts};

@@ -8,7 +8,7 @@
 //! keeps its copy, and from step to step only the differences travel. A job that rounds nothing, or trains a user's
 //! own model, has each weight's `f32` in place of the integers.
 //!
-//! A frozen chunk's copy is only a bfloat16 for each weight. Its owner keeps, sends and saves those very bytes.
+//! A frozen chunk's copy is only a bfloat16 or an `f32` for each weight. Its owner keeps, sends and saves those very bytes.
 //!
 //! Invariant: every use of a copy ends by checking it against the checksum that its owner made.
 
@@ -54,6 +54,10 @@ impl CopyShape {
         if self.is_frozen { 0 } else { self.parameters.div_ceil(SCALE_BLOCK) }
     }
 
+    fn frozen_precision(self) -> Precision {
+        if self.is_exact { Precision::F32 } else { Precision::Bf16 }
+    }
+
     fn words(self) -> usize {
         self.blocks() + if self.is_exact { 2 * self.parameters } else { self.parameters + self.blocks() }
     }
@@ -73,10 +77,13 @@ impl WorkingCopy {
         }
     }
 
-    /// The copy of a frozen chunk, whose `weights` are little-endian bfloat16.
-    pub fn frozen(weights: &[u8]) -> Self {
-        let shape =
-            CopyShape { parameters: weights.len() / size_of::<u16>(), is_exact: false, is_frozen: true };
+    /// The copy of a frozen chunk, whose `weights` are little-endian bfloat16 or `f32`.
+    pub fn frozen(weights: &[u8], precision: Precision) -> Self {
+        let shape = CopyShape {
+            parameters: weights.len() / precision.value_bytes(),
+            is_exact: precision == Precision::F32,
+            is_frozen: true,
+        };
         let checksum = crc32fast::hash(weights);
         Self {
             shape,
@@ -146,8 +153,9 @@ impl WorkingCopy {
     pub fn read_unchecked(&self, first: usize, weights: &mut [f32]) {
         assert!(first + weights.len() <= self.shape.parameters);
         if self.shape.is_frozen {
-            return Precision::Bf16
-                .decode(&self.frozen[CHECKSUM_BYTES + 2 * first..][..2 * weights.len()], weights);
+            let precision = self.shape.frozen_precision();
+            let bytes = &self.frozen[CHECKSUM_BYTES + precision.value_bytes() * first..];
+            return precision.decode(&bytes[..precision.value_bytes() * weights.len()], weights);
         }
         if self.shape.is_exact {
             let halves = &self.words[2 * first..][..2 * weights.len()];
@@ -199,7 +207,7 @@ impl WorkingCopy {
     pub fn after(old: Option<Self>, shape: CopyShape, mut difference: &[u8]) -> Option<Self> {
         let checksum = difference.try_get_u32_le().ok()?;
         if shape.is_frozen {
-            let copy = old.unwrap_or_else(|| Self::frozen(difference));
+            let copy = old.unwrap_or_else(|| Self::frozen(difference, shape.frozen_precision()));
             return (copy.parameters() == shape.parameters && copy.checksum == checksum).then_some(copy);
         }
         let mut words = old.map_or_else(|| vec![0; shape.words()], |old| old.words);

@@ -158,7 +158,10 @@ impl Client {
     pub async fn export(&self, id: &str, file: ExportFile, query: ExportQuery, path: &Path) -> Answer<u64> {
         let call =
             Call { method: Method::GET, path: &["jobs", &by_id(id), "export", file.name()], timeout: SLOW };
-        let headers = self.transport.save(call, |request| request.query(&query), path).await?;
+        let headers = self
+            .transport
+            .save(call, |request| request.query(&query), path, || file.is_whole_at(path))
+            .await?;
         Ok(serde_json::from_slice(headers.get(EXPORTED_STEP_HEADER).map_or(&[], |step| step.as_bytes()))?)
     }
 

@@ -174,11 +174,13 @@ impl Transport {
     }
 
     /// Like `send`, but streams the body into a file, however long that takes while it moves. Returns the headers.
+    /// A proxy's reply may state no length, and `is_whole` then tells its end from a cut.
     pub(super) async fn save(
         &self,
         call: Call<'_>,
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
         path: &Path,
+        is_whole: impl Fn() -> bool + Copy,
     ) -> Result<HeaderMap, ClientError> {
         let limit = call.timeout;
         let unwritable =
@@ -200,7 +202,8 @@ impl Transport {
                 tokio::fs::File::create(path).await
             };
             let (mut file, bytes_before) = (file.map_err(unwritable)?, download.lock().bytes);
-            let ending = loop {
+            let has_length = response.content_length().is_some();
+            let mut ending = loop {
                 match within(limit, response.chunk()).await {
                     Ok(Some(bytes)) => {
                         file.write_all(&bytes).await.map_err(unwritable)?;
@@ -210,6 +213,9 @@ impl Transport {
                 }
             };
             file.flush().await.map_err(unwritable)?;
+            if ending.is_ok() && !has_length && !is_whole() {
+                ending = Err(AttemptError::Transient("the reply ended before the file did".into()));
+            }
             let Download { bytes, starts, .. } = *download.lock();
             match ending {
                 Err(AttemptError::Transient(why)) if starts > DOWNLOAD_STARTS_MAX => {
@@ -505,7 +511,7 @@ mod tests {
         };
         let call = Call { method: Method::GET, path: &[], timeout: Duration::from_secs(60) };
         let file = tempfile::NamedTempFile::new().unwrap();
-        Transport::new(config, Duration::ZERO)?.save(call, |request| request, file.path()).await?;
+        Transport::new(config, Duration::ZERO)?.save(call, |request| request, file.path(), || true).await?;
         Ok(std::fs::read(file.path()).unwrap())
     }
 

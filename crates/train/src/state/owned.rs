@@ -13,7 +13,7 @@ use bytes::Bytes;
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_model::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::wire::{LoggedGradient, WorkingCopy};
-use trimtab_numerics::{LANES, Path, Precision, power_of_two};
+use trimtab_numerics::{LANES, Path, power_of_two};
 
 use super::late::Flaw;
 use super::scales::GradientScales;
@@ -72,10 +72,10 @@ impl OwnedChunk {
         if size.is_frozen() {
             let rounded = || {
                 let mut bytes = vec![0; size.bytes() as usize];
-                Precision::Bf16.encode(&values, &mut bytes);
+                size.precision().encode(&values, &mut bytes);
                 bytes
             };
-            let frozen = Self::frozen(id, WorkingCopy::frozen(&rounded()));
+            let frozen = Self::frozen(id, WorkingCopy::frozen(&rounded(), size.precision()));
             let is_intact = frozen.to_bytes(()) == rounded() && checksum_of(&values) == checksum;
             return is_intact.then_some((frozen, extra)).ok_or(DAMAGED);
         }
@@ -103,7 +103,7 @@ impl OwnedChunk {
             return Err(Flaw::Size);
         }
         if size.is_frozen() {
-            let frozen = Self::frozen(id, WorkingCopy::frozen(saved));
+            let frozen = Self::frozen(id, WorkingCopy::frozen(saved, size.precision()));
             return (frozen.frozen_hash == Some(hash)).then_some(frozen).ok_or(Flaw::Hash);
         }
         let (checksum, values) = (crc32fast::hash(saved), bytemuck::pod_collect_to_vec(saved));

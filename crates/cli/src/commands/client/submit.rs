@@ -79,15 +79,44 @@ impl JobFile {
     }
 
     pub(super) fn parse(&self) -> Outcome<JobSpec> {
-        let text = self.text()?;
+        JobSpec::parse_file(&self.path, self.text()?, &self.overrides()).bad_input()
+    }
+
+    fn overrides(&self) -> Vec<String> {
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
-        let overrides = Vec::from_iter(self.sets.iter().chain(&hosts).chain(self.fetched.get()).cloned());
-        JobSpec::parse_file(&self.path, text, &overrides).bad_input()
+        self.sets.iter().chain(&hosts).chain(self.fetched.get()).cloned().collect()
     }
 
     /// The job's `init.path`, if that is no folder here and could be a model's name on the hub.
     pub fn hub_name(&self) -> Outcome<Option<HubName>> {
-        Ok(self.parse()?.init.and_then(|init| HubName::of(&init.path)))
+        let path = JobSpec::init_path_of_file(&self.path, self.text()?, &self.overrides()).bad_input()?;
+        Ok(path.and_then(|path| HubName::of(&path)))
+    }
+
+    /// Makes the `attempt` again with the hub's model, if it has failed for lack of a folder at `init.path`. A relative
+    /// path may be a folder that only the pool has, and that comes first.
+    pub(super) async fn or_from_the_hub<T>(
+        &self,
+        output: Output,
+        mut attempt: impl AsyncFnMut() -> Outcome<T>,
+    ) -> Outcome<T> {
+        let outcome = attempt().await;
+        let Err(Failure::BadInput(error) | Failure::Other(error)) = &outcome else { return outcome };
+        let Ok(Some(name)) = self.hub_name() else { return outcome };
+        let complaint = error.to_string();
+        let says = |words| complaint.contains("init.path") && complaint.contains(words);
+        let has_roots = says("is not a folder under");
+        // Which keys a job may have depends on its model.
+        let may_lack_its_model = || self.parse().is_err() && name.fetch().is_ok();
+        if !(has_roots || says("cannot be read") || says("this machine can read") || may_lack_its_model()) {
+            return outcome;
+        } else if has_roots && std::env::var_os(CACHE_VARIABLE).is_none() {
+            return Err(Failure::bad_input(format!(
+                "{complaint}. To fetch a model of that name from the hub, set {CACHE_VARIABLE} to a folder there"
+            )));
+        }
+        self.fetch(&name, output)?;
+        attempt().await
     }
 
     /// Fetches that model, and has the job start from it.
@@ -192,22 +221,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    // A relative path may be a folder that only the pool has, and that comes before the hub's model of the same name.
-    let outcome = submit(&args, output).await;
-    let Err(Failure::BadInput(error) | Failure::Other(error)) = &outcome else { return outcome };
-    let Ok(Some(name)) = args.job.hub_name() else { return outcome };
-    let complaint = error.to_string();
-    let says = |words| complaint.contains("init.path") && complaint.contains(words);
-    let has_roots = says("is not a folder under");
-    if !(has_roots || says("cannot be read") || says("this machine can read")) {
-        return outcome;
-    } else if has_roots && std::env::var_os(CACHE_VARIABLE).is_none() {
-        return Err(Failure::bad_input(format!(
-            "{complaint}. To fetch a model of that name from the hub, set {CACHE_VARIABLE} to a folder there"
-        )));
-    }
-    args.job.fetch(&name, output)?;
-    submit(&args, output).await
+    args.job.or_from_the_hub(output, async || submit(&args, output).await).await
 }
 
 async fn submit(args: &Args, output: Output) -> Outcome {

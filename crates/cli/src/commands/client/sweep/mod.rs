@@ -65,10 +65,15 @@ struct Named {
 pub async fn run(Args { command, job, vary, no_wait, pool }: Args, output: Output) -> Outcome {
     let (session, sweep, follow) = match (command, job) {
         (None, Some(file)) => {
-            let (name, submissions) = submissions(&file, &vary)?;
+            let (name, submissions) = submissions(&file, &vary, output).await?;
             let session = pool.connect().await?;
-            for submission in submissions {
-                session.client.submit_to_sweep(submission).await?;
+            for (file, submission) in submissions {
+                let mut made = Some(submission);
+                let submit = async || {
+                    let submission = made.take().map_or_else(|| file.submission(), Ok)?;
+                    Ok(session.client.submit_to_sweep(submission).await?)
+                };
+                file.or_from_the_hub(output, submit).await?;
             }
             let again = pool.suggest(&format!("sweep show '{name}' --follow"));
             output.note(format_args!("The sweep is queued. Ctrl-C leaves it running; to come back: {again}"));
@@ -99,18 +104,25 @@ pub async fn run(Args { command, job, vary, no_wait, pool }: Args, output: Outpu
 }
 
 /// The sweep's name, and a job for each combination.
-fn submissions(file: &JobFile, axes: &[Axis]) -> Outcome<(String, Vec<Submission>)> {
+async fn submissions(
+    file: &JobFile,
+    axes: &[Axis],
+    output: Output,
+) -> Outcome<(String, Vec<(JobFile, Submission)>)> {
     let combinations = grid::combinations(axes).map_err(Failure::bad_input)?;
     file.text()?;
-    let first = file.with(combinations[0].clone()).parse()?;
+    let first = file.with(combinations[0].clone());
+    let first = first.or_from_the_hub(output, async || first.parse()).await?;
     let name = first.sweep.map_or(first.name, |sweep| sweep.name);
     let keys = toml::Value::from(Vec::from_iter(axes.iter().map(|axis| axis.key.as_str())));
-    let submission = |mut sets: Vec<String>| {
+    let mut submissions = Vec::new();
+    for mut sets in combinations {
         let [own, sweep] = [grid::job_name(&name, &sets), name.clone()].map(toml::Value::from);
         sets.extend([format!("name={own}"), format!("sweep.name={sweep}"), format!("sweep.keys={keys}")]);
-        file.with(sets).submission()
-    };
-    let submissions = combinations.into_iter().map(submission).collect::<Outcome<_>>()?;
+        let file = file.with(sets);
+        let submission = file.or_from_the_hub(output, async || file.submission()).await?;
+        submissions.push((file, submission));
+    }
     Ok((name, submissions))
 }
 

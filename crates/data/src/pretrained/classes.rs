@@ -10,11 +10,11 @@
 //! `absent` from `tokenizer_config.json`, `true`, `false` or `null`. Words such as `$unk_token` come from the folder.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
-use tokenizers_trainer::pre_tokenizers::byte_level::ByteLevel;
 
 use super::added_tokens::{entries, vocabulary};
 
@@ -25,8 +25,14 @@ static TABLE: LazyLock<Value> =
 const GENERIC: &str = "TokenizersBackend";
 /// The key by which transformers hands a class the file's own map of characters.
 const CHARSMAP: &str = "_spm_precompiled_charsmap";
+/// The parts of a tokenizer that turn a text into words.
+const CUTTING_PARTS: [&str; 2] = ["normalizer", "pre_tokenizer"];
+/// The characters with which byte-level tokenizers spell the 256 bytes.
+const BYTE_SPELLINGS: [RangeInclusive<char>; 3] = ['!'..='~', '¡'..='¬', '®'..='Ń'];
 const MISTRALS_TYPES: [&str; 5] = ["mistral", "mistral3", "voxtral", "ministral", "pixtral"];
 const MISTRALS_WORDS: &str = r"[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]*[\p{Ll}\p{Lm}\p{Lo}\p{M}]+|[^\r\n\p{L}\p{N}]?[\p{Lu}\p{Lt}\p{Lm}\p{Lo}\p{M}]+[\p{Ll}\p{Lm}\p{Lo}\p{M}]*|\p{N}| ?[^\s\p{L}\p{N}]+[\r\n/]*|\s*[\r\n]+|\s+(?!\S)|\s+";
+
+type Vocabulary<'a> = BTreeMap<&'a str, u64>;
 
 /// A class of tokenizer, with the `tokenizer_config.json` that it is given.
 pub(super) struct Class<'a> {
@@ -69,6 +75,29 @@ impl<'a> Class<'a> {
             return Ok(file);
         }
         let vocab = vocabulary(&found);
+        let wanted = self.rules_for(&found, &vocab, unknown);
+
+        // This class numbers the tokens anew if its languages are not among them.
+        let is_renumbered = self.name == "MBart50Tokenizer" && !vocab.contains_key("en_XX");
+        if kind(&wanted) != kind(&found) || is_renumbered {
+            // Only the folder's own code can be meant for such a file.
+            return if has_own_code(self.config) { Ok(file) } else { Err(self.refusal()) };
+        }
+        let options = other_options(&wanted, &found, &vocab);
+        let file = match cuts_alike(&wanted, &found) {
+            true => file,
+            false => replaced(&file, CUTTING_PARTS.map(|part| (part, raw(&wanted[part])))),
+        };
+        if options.is_empty() {
+            return Ok(file);
+        }
+        let options = options.into_iter().map(|(key, it)| (key.as_str(), raw(it)));
+        let model = replaced(parts(&file)["model"].get().as_bytes(), options);
+        Ok(replaced(&file, [("model", serde_json::from_slice(&model).expect("it is JSON"))]))
+    }
+
+    /// Its normalizer, its pre-tokenizer and the options of its model, for the tokenizer `found`.
+    fn rules_for(&self, found: &Value, vocab: &Vocabulary, unknown: Option<&str>) -> Value {
         let charsmap = steps(&found["normalizer"]).iter().find_map(|it| it.get("precompiled_charsmap"));
         let unknown = unknown.and_then(|text| vocab.get_key_value(text));
         let mut words = self.config.as_object().cloned().unwrap_or_default();
@@ -78,41 +107,7 @@ impl<'a> Class<'a> {
         let own = |key: &str| found["model"][key].clone();
         words.insert("$unk_token".into(), unknown.map_or(own("unk_token"), |(text, _)| json!(text)));
         words.insert("$unk_id".into(), unknown.map_or(own("unk_id"), |(_, id)| json!(id)));
-        let wanted = resolve(self.entry, &words.into());
-
-        // This class numbers the tokens anew if its languages are not among them.
-        let is_renumbered = self.name == "MBart50Tokenizer" && !vocab.contains_key("en_XX");
-        if kind(&wanted) != kind(&found) || is_renumbered {
-            // Only the folder's own code can be meant for such a file.
-            return if has_own_code(self.config) { Ok(file) } else { Err(self.refusal()) };
-        }
-        let has_every_byte = is_byte_level(&wanted)
-            && wanted["model"]["end_of_word_suffix"].as_str().is_none_or(str::is_empty)
-            && ByteLevel::alphabet().iter().all(|it| vocab.contains_key(&*it.to_string()));
-        let spells_every_byte = wanted["model"]["byte_fallback"] == true
-            && (0..=u8::MAX).all(|byte| vocab.contains_key(&*format!("<0x{byte:02X}>")));
-        let matters = |key: &str| match key {
-            "type" => false,
-            "byte_fallback" => !has_every_byte,
-            "unk_token" | "unk_id" | "fuse_unk" => !has_every_byte && !spells_every_byte,
-            _ => true,
-        };
-        let is_off = |it: &Value| it.is_null() || *it == false || *it == "";
-        let options = Vec::from_iter(entries(&wanted["model"]).filter(|&(key, it)| {
-            let own = &found["model"][key];
-            matters(key) && own != it && !(is_off(own) && is_off(it))
-        }));
-        let rules = ["normalizer", "pre_tokenizer"].map(|part| (part, &wanted[part]));
-        let file = match rules.iter().all(|(part, it)| essence(it) == essence(&found[part])) {
-            true => file,
-            false => replaced(&file, rules.map(|(part, it)| (part, raw(it)))),
-        };
-        if options.is_empty() {
-            return Ok(file);
-        }
-        let options = options.into_iter().map(|(key, it)| (key.as_str(), raw(it)));
-        let model = replaced(parts(&file)["model"].get().as_bytes(), options);
-        Ok(replaced(&file, [("model", serde_json::from_slice(&model).expect("it is JSON"))]))
+        resolve(self.entry, &words.into())
     }
 
     fn refusal(&self) -> String {
@@ -125,10 +120,64 @@ impl<'a> Class<'a> {
     }
 }
 
+/// Whether the tokenizer `ours` has the rules of a folder with the same vocabulary, whose `tokenizer.json`,
+/// `tokenizer_config.json` and `config.json` are `theirs`, `config` and `model`.
+///
+/// The rules of the file itself count, and so do those of its class, with or without `config.json`. A model may have been
+/// trained with any of them, since versions of transformers differ in which they take.
+pub fn has_rules_of(ours: &Value, theirs: &Value, config: &Value, model: &Value) -> bool {
+    let vocab = vocabulary(theirs);
+    let has_options_of = |wanted: &Value| other_options(wanted, ours, &vocab).is_empty();
+    let mended = mended_pre_tokenizer(theirs, model).filter(|_| config["fix_mistral_regex"] == true);
+    let mended = mended.map(|it| json!({ "normalizer": theirs["normalizer"], "pre_tokenizer": it }));
+    let is_of_file = [theirs].into_iter().chain(&mended).any(|it| cuts_alike(it, ours))
+        && has_options_of(theirs)
+        && other_options(ours, theirs, &vocab).is_empty();
+    let unknown_piece = || ours["model"]["vocab"][ours["model"]["unk_id"].as_u64()? as usize][0].as_str();
+    let unknown = ours["model"]["unk_token"].as_str().or_else(unknown_piece);
+    let rules = json!([theirs["normalizer"], theirs["pre_tokenizer"], theirs["decoder"]]).to_string();
+    let classes = [model, &Value::Null].map(|model| Class::of_folder(config, model, rules.as_bytes()));
+    let mut of_classes = classes.iter().flatten().map(|class| class.rules_for(theirs, &vocab, unknown));
+    is_of_file
+        || of_classes.any(|wanted| {
+            kind(&wanted) == kind(theirs) && cuts_alike(&wanted, ours) && has_options_of(&wanted)
+        })
+}
+
+/// Whether two tokenizers give their models the same words.
+fn cuts_alike(one: &Value, other: &Value) -> bool {
+    CUTTING_PARTS.iter().all(|part| essence(&one[part]) == essence(&other[part]))
+}
+
+/// The options of the model in `wanted` that `found` lacks, and that can change a token.
+fn other_options<'v>(wanted: &'v Value, found: &Value, vocab: &Vocabulary) -> Vec<(&'v String, &'v Value)> {
+    let has_every_byte = is_byte_level(wanted)
+        && wanted["model"]["end_of_word_suffix"].as_str().is_none_or(str::is_empty)
+        && BYTE_SPELLINGS.into_iter().flatten().all(|it| vocab.contains_key(&*it.to_string()));
+    let spells_every_byte = wanted["model"]["byte_fallback"] == true
+        && (0..=u8::MAX).all(|byte| vocab.contains_key(&*format!("<0x{byte:02X}>")));
+    let matters = |key: &str| match key {
+        "type" | "vocab" | "merges" => false,
+        "byte_fallback" => !has_every_byte,
+        "unk_token" | "unk_id" | "fuse_unk" => !has_every_byte && !spells_every_byte,
+        _ => true,
+    };
+    let is_off = |it: &Value| it.is_null() || *it == false || *it == "";
+    let differs = |&(key, it): &(&String, &Value)| {
+        let own = &found["model"][key];
+        matters(key) && own != it && !(is_off(own) && is_off(it))
+    };
+    entries(&wanted["model"]).filter(differs).collect()
+}
+
 /// What `fix_mistral_regex` makes of `file`. `None` where transformers ignores that key.
 pub(super) fn with_mistrals_mended_pattern(file: &[u8], model: &Value) -> Option<Vec<u8>> {
     let found: Value = serde_json::from_slice(file).ok()?;
-    let (vocab, added) = (vocabulary(&found), found["added_tokens"].as_array().into_iter().flatten());
+    Some(replaced(file, [("pre_tokenizer", raw(&mended_pre_tokenizer(&found, model)?))]))
+}
+
+fn mended_pre_tokenizer(found: &Value, model: &Value) -> Option<Value> {
+    let (vocab, added) = (vocabulary(found), found["added_tokens"].as_array().into_iter().flatten());
     let last = vocab.into_values().chain(added.filter_map(|token| token["id"].as_u64())).max()?;
     let version =
         model["transformers_version"].as_str().and_then(|it| it.split('.').next()?.parse::<u32>().ok());
@@ -148,7 +197,7 @@ pub(super) fn with_mistrals_mended_pattern(file: &[u8], model: &Value) -> Option
         _ => vec![own.clone()],
     };
     let wanted = json!({ "type": "Sequence", "pretokenizers": ([vec![words], rest].concat()) });
-    (wanted != *own).then(|| replaced(file, [("pre_tokenizer", raw(&wanted))]))
+    (wanted != *own).then_some(wanted)
 }
 
 fn has_own_code(config: &Value) -> bool {

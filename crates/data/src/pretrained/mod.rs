@@ -1,5 +1,10 @@
 //! A Hugging Face tokenizer's files: `tokenizer.json`, and what `save_pretrained` puts beside it.
 
+mod added_tokens;
+mod classes;
+mod copy;
+mod files;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
@@ -7,11 +12,20 @@ use std::path::{Path, PathBuf};
 
 use serde_json::Value;
 
-use super::added_tokens::{Declared, entries, text_of};
-use super::classes::{Class, with_mistrals_mended_pattern};
+use self::added_tokens::{Declared, entries, text_of};
+pub use self::classes::has_rules_of;
+use self::classes::{Class, with_mistrals_mended_pattern};
+pub use self::copy::copy_tokenizer;
+pub use self::files::{
+    BPE_FILES, CONFIG_FILE, CONVERSION, UNREAD_FILES, from_bpe_files, is_of_a_tokenizer, is_older_vocabulary,
+    names_in,
+};
+use self::files::{TEMPLATE_FILE, TEMPLATES_FOLDER};
+use crate::special_tokens::added_token;
 use crate::{DataError, TOKENIZER_FILE};
 
-pub(super) struct Pretrained {
+#[cfg_attr(not(feature = "prepare"), allow(dead_code, reason = "only preparing data reads every field"))]
+pub(crate) struct Pretrained {
     /// Of `tokenizer.json`.
     pub path: PathBuf,
     /// With the tokens that only the other files declare.
@@ -23,11 +37,19 @@ pub(super) struct Pretrained {
 }
 
 impl Pretrained {
-    /// `named` is a `tokenizer.json`, or a folder that has one.
+    /// `named` is a `tokenizer.json`, or a folder that has one or the older files of a BPE.
     pub fn read(named: &Path) -> Result<Self, DataError> {
         let path = if named.is_dir() { named.join(TOKENIZER_FILE) } else { named.to_owned() };
-        let json = fs::read(&path).map_err(DataError::io(&path))?;
-        let config = read_json(&path.with_file_name("tokenizer_config.json"))?;
+        let config = read_json(&path.with_file_name(CONFIG_FILE))?;
+        // The file may be another program's, and transformers could then not load the folder at all.
+        let model = read_json(&path.with_file_name("config.json")).unwrap_or_default();
+        let json = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && named.is_dir() => {
+                from_older_files(named, &config, &model)?.ok_or(error)
+            }
+            read => read,
+        };
+        let json = json.map_err(DataError::io(&path))?;
         // Older versions of transformers keep tokens in a file of their own, write each as an object, and write several
         // templates as a list.
         let read_legacy = |name| match config.get("added_tokens_decoder") {
@@ -42,8 +64,6 @@ impl Pretrained {
         });
         // The last place that has a name counts, even if its token is null.
         let named = BTreeMap::from_iter(places);
-        // The file may be another program's, and transformers could then not load the folder at all.
-        let model = read_json(&path.with_file_name("config.json")).unwrap_or_default();
         let class = Class::of_folder(&config, &model, &json);
         let defaults = class.iter().flat_map(Class::default_tokens);
         let defaults = BTreeMap::from_iter(defaults.filter(|(name, _)| !named.contains_key(name)));
@@ -64,16 +84,19 @@ impl Pretrained {
         if config["fix_mistral_regex"] == true && path.with_file_name("config.json").exists() {
             json = with_mistrals_mended_pattern(&json, &model).unwrap_or(json);
         }
-        let tokens =
-            named.into_iter().filter_map(|(name, token)| Some((name.clone(), text_of(token)?.to_owned())));
+        let described: Value = serde_json::from_slice(&json).unwrap_or_default();
+        let is_added =
+            |token: &Value| text_of(token).is_some_and(|text| added_token(&described, text).is_some());
+        let tokens = named.into_iter().chain(defaults.into_iter().filter(|(_, token)| is_added(token)));
+        let tokens = tokens.filter_map(|(name, token)| Some((name.clone(), text_of(token)?.to_owned())));
         let templates = &config["chat_template"];
         let listed = |name: &str| {
             let entry = templates.as_array()?.iter().find(|entry| entry["name"] == name)?;
             entry["template"].as_str()
         };
-        let file = |name| read_if_present(&path.with_file_name(name));
+        let file = |name: &str| read_if_present(&path.with_file_name(name));
         let (chat_template, tool_use_template) =
-            match (file("chat_template.jinja")?, file("additional_chat_templates/tool_use.jinja")?) {
+            match (file(TEMPLATE_FILE)?, file(&format!("{TEMPLATES_FOLDER}tool_use.jinja"))?) {
                 (None, None) => {
                     let default = listed("default").or(templates.as_str());
                     (default.map(str::to_owned), listed("tool_use").map(str::to_owned))
@@ -82,6 +105,22 @@ impl Pretrained {
             };
         Ok(Self { tokens: tokens.collect(), chat_template, tool_use_template, path, json })
     }
+}
+
+/// What stands for the `tokenizer.json` that `folder` lacks. `None` if it has no vocabulary at all.
+fn from_older_files(folder: &Path, config: &Value, model: &Value) -> Result<Option<Vec<u8>>, DataError> {
+    let Some(older) = BPE_FILES.into_iter().chain(UNREAD_FILES).find(|name| folder.join(name).exists())
+    else {
+        return Ok(None);
+    };
+    let [vocab, merges] = BPE_FILES.map(|name| read_if_present(&folder.join(name)));
+    let json = vocab?.zip(merges?).and_then(|(vocab, merges)| from_bpe_files(&vocab, &merges).ok());
+    // Only a class says how such files split text, and only with them does transformers heed these keys.
+    let adds_tokens = ["add_bos_token", "add_eos_token"].iter().any(|key| config[key] == true);
+    let json = json.filter(|json| Class::of_folder(config, model, json).is_some() && !adds_tokens);
+    let refusal =
+        || DataError::bad_input(folder, format!("has {older} and no {TOKENIZER_FILE}; {CONVERSION}"));
+    json.map(Some).ok_or_else(refusal)
 }
 
 /// The special tokens without names. Of the four lists that the files may have, transformers heeds only some.
