@@ -20,7 +20,10 @@ class Handler(BaseHTTPRequestHandler):
         if parts[1] == "api":
             if len(parts) != 7 or parts[4] not in hub.models:
                 return self.reply(404)
-            name, body = "listing", listing(hub.models[parts[4]], hub.lists_sizes and url.query == "blobs=true")
+            name, body = (
+                "listing",
+                listing(hub.models[parts[4]], hub.lists_sizes and url.query == "blobs=true"),
+            )
         else:
             name = "/".join(parts[5:])
             body = (hub.models[parts[2]] / name).read_bytes()
@@ -60,7 +63,7 @@ def serving(cache, monkeypatch):
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as hub:
         hub.models, hub.faults, hub.requests, hub.lists_sizes = {}, {}, [], True
         threading.Thread(target=hub.serve_forever, daemon=True).start()
-        for name in "HOME HUB_CACHE HUB_OFFLINE TOKEN TOKEN_PATH HUB_DISABLE_IMPLICIT_TOKEN".split():
+        for name in ["HOME", "HUB_CACHE", "HUB_OFFLINE", "TOKEN", "TOKEN_PATH", "HUB_DISABLE_IMPLICIT_TOKEN"]:
             monkeypatch.delenv(f"HF_{name}", raising=False)
         for name in ("TRIMTAB_MODEL_CACHE", "HUGGINGFACE_HUB_CACHE", "HUGGING_FACE_HUB_TOKEN"):
             monkeypatch.delenv(name, raising=False)

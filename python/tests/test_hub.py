@@ -1,6 +1,5 @@
 """A name on the hub gives the model that transformers loads, through the faults and the settings that it copes with."""
 
-import json
 import shutil
 import subprocess
 import sysconfig
@@ -51,7 +50,9 @@ def assert_is_fetched_whole(tmp_path, name="lab/dense"):
 
 FAULTS = {
     "cut": lambda request, body: request.reply(200, body[: len(body) // 2], {"Content-Length": len(body)}),
-    "cut without a length": lambda request, body: request.reply(200, body[: len(body) // 2], {"Content-Length": None}),
+    "cut without a length": lambda request, body: request.reply(
+        200, body[: len(body) // 2], {"Content-Length": None}
+    ),
     "whole without a length": lambda request, body: request.reply(200, body, {"Content-Length": None}),
     "no reply": lambda request, body: None,
     "too many requests": lambda request, body: request.reply(429, headers={"Retry-After": 1}),
@@ -62,7 +63,10 @@ FAULTS = {
 @pytest.mark.parametrize("lists_sizes", [True, False])
 @pytest.mark.parametrize("fault", FAULTS)
 def test_a_fetch_outlasts_a_fault(hub, dense, tmp_path, fault, lists_sizes):
-    hub.faults, hub.lists_sizes = {name: [FAULTS[fault]] for name in ("listing", TEMPLATE, WEIGHTS)}, lists_sizes
+    hub.faults, hub.lists_sizes = (
+        {name: [FAULTS[fault]] for name in ("listing", TEMPLATE, WEIGHTS)},
+        lists_sizes,
+    )
     assert_is_fetched_whole(tmp_path)
     assert not any(hub.faults.values())
     if fault.startswith("cut"):
@@ -77,8 +81,12 @@ def test_weights_with_another_hash_are_fetched_again(hub, dense, tmp_path):
 def test_a_fetch_goes_on_where_one_that_was_killed_stopped(hub, dense, tmp_path):
     is_killed, half = threading.Event(), (dense / WEIGHTS).stat().st_size // 2
     hub.faults[WEIGHTS] = [lambda request, body: (FAULTS["cut"](request, body), is_killed.wait())]
-    with subprocess.Popen([find_program(), "upcycle", "lab/dense", tmp_path / "first", "--experts=2"]) as first:
-        while not any(it.stat().st_size == half for it in cached(tmp_path).glob(".*") if not hub.faults[WEIGHTS]):
+    with subprocess.Popen(
+        [find_program(), "upcycle", "lab/dense", tmp_path / "first", "--experts=2"]
+    ) as first:
+        while not any(
+            it.stat().st_size == half for it in cached(tmp_path).glob(".*") if not hub.faults[WEIGHTS]
+        ):
             assert first.poll() is None
             time.sleep(0.05)
         first.kill()
@@ -88,8 +96,10 @@ def test_a_fetch_goes_on_where_one_that_was_killed_stopped(hub, dense, tmp_path)
 
 
 def test_commands_that_fetch_one_model_at_once_fetch_each_file_once(hub, dense, tmp_path):
-    commands = [[find_program(), "upcycle", "lab/dense", tmp_path / f"out{it}", "--experts=2"] for it in range(4)]
-    assert not any([it.wait() for it in list(map(subprocess.Popen, commands))])
+    commands = [
+        [find_program(), "upcycle", "lab/dense", tmp_path / f"out{it}", "--experts=2"] for it in range(4)
+    ]
+    assert [it.wait() for it in list(map(subprocess.Popen, commands))] == [0] * 4
     assert files(cached(tmp_path)) == files(dense)
     assert sorted(name for name, *_ in hub.requests if name != "listing") == sorted(files(dense))
 
@@ -99,7 +109,12 @@ def test_the_token_is_found_as_in_transformers(hub, dense, tmp_path, monkeypatch
     home = tmp_path / ("cache/huggingface" if place == "XDG_CACHE_HOME" else "elsewhere")
     home.mkdir(parents=True)
     (home / "token").write_text("made-up\n")
-    values = {"HF_TOKEN": "made-up\r\n", "HF_TOKEN_PATH": home / "token", "HF_HOME": home, "XDG_CACHE_HOME": home.parent}
+    values = {
+        "HF_TOKEN": "made-up\r\n",
+        "HF_TOKEN_PATH": home / "token",
+        "HF_HOME": home,
+        "XDG_CACHE_HOME": home.parent,
+    }
     monkeypatch.setenv(place, str(values[place]))
     assert_is_fetched_whole(tmp_path)
     assert {token for *_, token in hub.requests} == {"Bearer made-up"}
@@ -135,7 +150,9 @@ def test_one_file_of_weights_comes_before_shards_as_in_transformers(hub, dense, 
     for file in older.glob("model*"):
         shutil.copy(file, dense)
     trimtab.upcycle("lab/dense", tmp_path / "out", experts=2)
-    torch.testing.assert_close(test_upcycle.logits(tmp_path / "out"), test_upcycle.logits(dense), atol=1e-4, rtol=0)
+    torch.testing.assert_close(
+        test_upcycle.logits(tmp_path / "out"), test_upcycle.logits(dense), atol=1e-4, rtol=0
+    )
 
 
 def test_an_adapter_beside_the_weights_is_not_left_out(hub, dense, tmp_path):
@@ -146,10 +163,21 @@ def test_an_adapter_beside_the_weights_is_not_left_out(hub, dense, tmp_path):
 
 def test_every_command_takes_a_name_with_the_keys_that_its_folder_may_have(hub, tmp_path, monkeypatch):
     trimtab.prepare(tmp_path / "data", {"email": Path(sysconfig.get_path("stdlib")) / "email"}, vocab=300)
-    sizes = dict(num_experts=4, num_experts_per_tok=2, moe_intermediate_size=16, shared_expert_intermediate_size=16)
+    sizes = {
+        "num_experts": 4,
+        "num_experts_per_tok": 2,
+        "moe_intermediate_size": 16,
+        "shared_expert_intermediate_size": 16,
+    }
     hub.models["qwen"] = test_upcycle.save(tmp_path / "qwen", "qwen2_moe", **sizes)
     hub.models["mixtral"] = random_models.save("mixtral", 1, tmp_path / "of-the-pool/mixtral")
-    keys = {"steps": 1, "tokens_per_step": 512, "model.seq_len": 32, "eval.tokens": 64, "data.path": tmp_path / "data"}
+    keys = {
+        "steps": 1,
+        "tokens_per_step": 512,
+        "model.seq_len": 32,
+        "eval.tokens": 64,
+        "data.path": tmp_path / "data",
+    }
     of_torch = keys | {"init.path": "lab/qwen", "torch.timeout_seconds": 900}
     sets = [f"--set={it}" for it in settings(of_torch)]
     subprocess.run([find_program(), "run", "/dev/null", *sets, "--dry-run"], check=True)
@@ -158,4 +186,4 @@ def test_every_command_takes_a_name_with_the_keys_that_its_folder_may_have(hub, 
         cluster._run("submit", "/dev/null", *sets, "--dry-run")
         sets = [f"--set={it}" for it in settings(keys)]
         runs = cluster._run("sweep", "/dev/null", *sets, "--vary=init.path=of-the-pool/mixtral,lab/mixtral")
-    assert [it["job"]["state"] for it in runs] == ["done"] * 2
+    assert [it["state"] for it in runs] == ["done"] * 2

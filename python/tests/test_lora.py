@@ -103,11 +103,16 @@ def test_adapters_train_as_in_peft_and_export_for_it_or_merged(cluster, root, tm
 
 
 @pytest.mark.parametrize(
-    "family, dtype", [("ernie4_5_moe", "bfloat16"), ("glm4_moe", "bfloat16"), ("mixtral", "float32"), ("olmoe", "float16")]
+    "family, dtype",
+    [("ernie4_5_moe", "bfloat16"), ("glm4_moe", "bfloat16"), ("mixtral", "float32"), ("olmoe", "float16")],
 )
-def test_an_adapter_with_a_base_that_is_finer_than_bfloat16_is_the_merged_model(cluster, root, tmp_path, family, dtype):
+def test_an_adapter_with_a_base_that_is_finer_than_bfloat16_is_the_merged_model(
+    cluster, root, tmp_path, family, dtype
+):
     base = root / f"{family}-{dtype}"
-    AutoModelForCausalLM.from_pretrained(random_models.save(family, 1, tmp_path / "f32"), dtype=dtype).save_pretrained(base)
+    AutoModelForCausalLM.from_pretrained(
+        random_models.save(family, 1, tmp_path / "f32"), dtype=dtype
+    ).save_pretrained(base)
     keys = job_of(root, family) | {"init.path": base, "lora.rank": 4, "steps": 3}
     job = cluster.submit(keys, hosts=3, id=base.name).wait(timeout=600)
     assert cluster.submit(keys, id=base.name).status().digest == job.status().digest
@@ -115,10 +120,16 @@ def test_an_adapter_with_a_base_that_is_finer_than_bfloat16_is_the_merged_model(
     fork.export(tmp_path / "adapter", adapter=True)
     fork.export(tmp_path / "merged")
     theirs = PeftModel.from_pretrained(random_models.load(base), tmp_path / "adapter").merge_and_unload()
-    torch.testing.assert_close(random_models.load(tmp_path / "merged").state_dict(), theirs.state_dict(), atol=1e-6, rtol=0)
+    torch.testing.assert_close(
+        random_models.load(tmp_path / "merged").state_dict(), theirs.state_dict(), atol=1e-6, rtol=0
+    )
 
     cluster.submit(keys | {"model.frozen_in_f32": "none"}).wait(timeout=600).export(tmp_path / "rounded")
-    routers = [it for name, it in load_file(tmp_path / "rounded/model.safetensors").items() if name.endswith(".gate.weight")]
+    routers = [
+        it
+        for name, it in load_file(tmp_path / "rounded/model.safetensors").items()
+        if name.endswith(".gate.weight")
+    ]
     assert routers and all(torch.equal(it, it.bfloat16().float()) for it in routers)
 
 

@@ -212,8 +212,49 @@ def test_the_export_of_an_own_model_is_not_trained_as_its_class(cluster, root, k
 
 
 def test_a_config_may_have_the_infinity_that_python_writes(keys, tmp_path):
-    sizes = dict(num_local_experts=4, shared_intermediate_size=16, mamba_n_heads=4, mamba_d_state=8, mamba_chunk_size=32)
-    base = test_upcycle.save(tmp_path / "base", "granitemoehybrid", layer_types=["mamba", "attention"], **sizes)
+    sizes = {
+        "num_local_experts": 4,
+        "shared_intermediate_size": 16,
+        "mamba_n_heads": 4,
+        "mamba_d_state": 8,
+        "mamba_chunk_size": 32,
+    }
+    base = test_upcycle.save(
+        tmp_path / "base", "granitemoehybrid", layer_types=["mamba", "attention"], **sizes
+    )
     digest = run(keys | {"init.path": base}, tmp_path / "first")[0]["digest"]
     test_upcycle.edit_config(base, time_step_limit=[0.0, float("inf")])
     assert run(keys | {"init.path": base}, tmp_path / "second")[0]["digest"] == digest
+
+
+@pytest.mark.parametrize("family", random_models.BUILT_IN)
+def test_a_folder_with_stacked_experts_is_the_same_model(cluster, root, keys, family):
+    published, stacked = (
+        random_models.save(family, 1, root / f"published/{family}"),
+        root / f"stacked/{family}",
+    )
+    random_models.load(published).save_pretrained(stacked, save_original_format=False)
+    jobs = [cluster.submit(keys | {"init.path": it}).wait(timeout=600) for it in (published, stacked)]
+    assert jobs[0].status().digest == jobs[1].status().digest
+
+
+LONGROPE = {"original_max_position_embeddings": 16, "short_factor": [1.0] * 6, "long_factor": [9.0] * 6}
+
+
+@pytest.mark.parametrize("kind, context, rope", [("longrope", 64, LONGROPE), ("dynamic", 16, {})])
+def test_a_rope_that_follows_the_length_trains_beyond_its_first_context(
+    cluster, root, keys, kind, context, rope
+):
+    rope = rope | {"rope_type": kind, "factor": 4.0, "rope_theta": 100.0}
+    base = test_upcycle.save(
+        root / kind, "mixtral", head_dim=12, max_position_embeddings=context, rope_parameters=rope
+    )
+    job = cluster.submit(
+        keys | {"init.path": base, "model.code": "transformers:auto", "exchange.precision": "f32"}
+    )
+    tokens = torch.from_numpy(trimtab.Batches(keys).train(1).tokens)
+    loss = torch.nn.functional.cross_entropy(
+        test_upcycle.logits(base, tokens[:, :-1]).transpose(1, 2), tokens[:, 1:]
+    )
+    assert job.wait(timeout=600).steps().loss.iloc[0] == pytest.approx(float(loss), rel=1e-5)
+    assert job.load()[0].config.rope_parameters["rope_type"] == kind

@@ -15,7 +15,21 @@ from transformers import AutoTokenizer
 
 import trimtab
 
-WORDS = ["the", " the", " class", "  ", "\n", "\n\n", " 12345", "2027", " it's", " wo\u0308rld", " (中文)", ".", "<tool>"]
+WORDS = [
+    "the",
+    " the",
+    " class",
+    "  ",
+    "\n",
+    "\n\n",
+    " 12345",
+    "2027",
+    " it's",
+    " wo\u0308rld",
+    " (中文)",
+    ".",
+    "<tool>",
+]
 TURNS = "{% for m in messages %}{{ m.role + ':' }}{% if m.role == 'assistant' %}{% generation %}{{ m.content + eos_token }}"
 TURNS += "{% endgeneration %}{% else %}{{ m.content + eos_token }}{% endif %}{{ '\n' }}{% endfor %}"
 TOOLS = [{"type": "function", "function": {"name": "search", "description": "the class"}}]
@@ -24,7 +38,9 @@ JOB = {"steps": 1, "tokens_per_step": 128, "model.seq_len": 64, "eval.tokens": 6
 
 @pytest.fixture(scope="module")
 def pool(tmp_path_factory):
-    with trimtab.Cluster(tmp_path_factory.mktemp("pool"), hosts=2, data_roots=[tmp_path_factory.getbasetemp()]) as cluster:
+    with trimtab.Cluster(
+        tmp_path_factory.mktemp("pool"), hosts=2, data_roots=[tmp_path_factory.getbasetemp()]
+    ) as cluster:
         yield cluster
 
 
@@ -39,13 +55,18 @@ def trained(draw, style):
     tokenizer.pre_tokenizer = pre_tokenizers.Sequence(
         [pre_tokenizers.Digits(True), pre_tokenizers.ByteLevel(False)]
         if style == "SmolLM2"
-        else [pre_tokenizers.Split(Regex(QWENS_PATTERN), "isolated"), pre_tokenizers.ByteLevel(False, use_regex=False)]
+        else [
+            pre_tokenizers.Split(Regex(QWENS_PATTERN), "isolated"),
+            pre_tokenizers.ByteLevel(False, use_regex=False),
+        ]
     )
     if style == "Llama 2":
         tokenizer = Tokenizer(models.BPE(unk_token="<unk>", fuse_unk=True, byte_fallback=True))
         tokenizer.pre_tokenizer, alphabet = pre_tokenizers.Metaspace(), [chr(it) for it in range(33, 127)]
     special = ["<unk>", "<s>", "</s>", "<|endoftext|>"]
-    trainer = trainers.BpeTrainer(vocab_size=295, special_tokens=special, initial_alphabet=alphabet, show_progress=False)
+    trainer = trainers.BpeTrainer(
+        vocab_size=295, special_tokens=special, initial_alphabet=alphabet, show_progress=False
+    )
     tokenizer.train_from_iterator([text(draw, 2000)], trainer)
     if style == "Llama 2":
         tokenizer.pre_tokenizer = None
@@ -82,25 +103,35 @@ def random_folder(seed, folder):
         config |= draw.choice([{}, {"legacy": True}, {"add_prefix_space": False}, {"add_bos_token": True}])
     config |= draw.choice([{}, {"pad_token": "<unk>"}, {"bos_token": None}])
     if draw.random() < 0.5:
-        config["added_tokens_decoder"] = {tokenizer.get_vocab_size(): {"content": "<tool>", "special": True, "normalized": False}}
+        config["added_tokens_decoder"] = {
+            tokenizer.get_vocab_size(): {"content": "<tool>", "special": True, "normalized": False}
+        }
     (folder / "tokenizer_config.json").write_text(json.dumps(config))
     (folder / "chat_template.jinja").write_text(TURNS)
     (folder / "additional_chat_templates").mkdir()
-    (folder / "additional_chat_templates/tool_use.jinja").write_text("{{ bos_token or '' }}{{ tools | tojson }}" + TURNS)
+    (folder / "additional_chat_templates/tool_use.jinja").write_text(
+        "{{ bos_token or '' }}{{ tools | tojson }}" + TURNS
+    )
     return folder
 
 
 @pytest.mark.parametrize("seed", range(3 * len(FOLDERS)))
 def test_every_route_to_a_model_gives_the_tokens_of_transformers(seed, pool, tmp_path, monkeypatch):
     draw, dense = random.Random(seed), random_folder(seed, tmp_path / "dense")
-    document, chat = text(draw, 200), [{"role": it, "content": text(draw, 9)} for it in ("user", "assistant") * 2]
+    document, chat = (
+        text(draw, 200),
+        [{"role": it, "content": text(draw, 9)} for it in ("user", "assistant") * 2],
+    )
     sources = {"text": write_jsonl(tmp_path / "text.jsonl", [{"text": document}] * 40)}
     chats = {"chat": write_jsonl(tmp_path / "chat.jsonl", [{"messages": chat, "tools": TOOLS}] * 40)}
 
     def in_transformers(folder):
         tokenizer = AutoTokenizer.from_pretrained(folder)
         of_chat = tokenizer.apply_chat_template(chat, tools=TOOLS)["input_ids"]
-        return {"text": tokenizer(document, add_special_tokens=False).input_ids, "chat": of_chat}, tokenizer.pad_token
+        return {
+            "text": tokenizer(document, add_special_tokens=False).input_ids,
+            "chat": of_chat,
+        }, tokenizer.pad_token
 
     with mock_hub.serving(tmp_path / "cache", monkeypatch) as hub:
         hub.models["dense"] = dense
@@ -109,13 +140,16 @@ def test_every_route_to_a_model_gives_the_tokens_of_transformers(seed, pool, tmp
         job = pool.submit(JOB | {"init.path": sparse, "data.path": tmp_path / "data"}).wait(timeout=600)
         job.export(export := tmp_path / "export")
         pool.submit(JOB | {"init.path": export, "data.path": tmp_path / "data"}).wait(timeout=600)
-        assert in_transformers(sparse) == in_transformers(export) == (wanted := in_transformers(dense))
+        wanted = in_transformers(dense)
+        assert in_transformers(sparse) == in_transformers(export) == wanted
         before, after = map(AutoTokenizer.from_pretrained, (dense, sparse))
         assert after(document) == before(document) and after.special_tokens_map == before.special_tokens_map
         for number, route in enumerate([dense, "lab/dense", sparse, export]):
             vocab = trimtab.prepare(data := tmp_path / str(number), sources | chats, tokenizer=route)["vocab"]
             for source, tokens in wanted[0].items():
-                stored = np.fromfile(data / f"{source}.tokens", "u1" if vocab * (1 + (source == "chat")) <= 256 else "<u2")
+                stored = np.fromfile(
+                    data / f"{source}.tokens", "u1" if vocab * (1 + (source == "chat")) <= 256 else "<u2"
+                )
                 assert (stored[: len(tokens)] % vocab).tolist() == tokens, route
 
 
@@ -139,7 +173,9 @@ CHANGES = {
 def test_a_job_takes_only_the_tokens_of_its_model(has_only_older_files, pool, tmp_path):
     draw = random.Random(0)
     sources = {"text": write_jsonl(tmp_path / "text.jsonl", [{"text": text(draw, 200)}] * 40)}
-    base = test_upcycle.save(tmp_path / "base", "qwen3_moe", num_experts=4, num_experts_per_tok=2, moe_intermediate_size=8)
+    base = test_upcycle.save(
+        tmp_path / "base", "qwen3_moe", num_experts=4, num_experts_per_tok=2, moe_intermediate_size=8
+    )
     trained(draw, "Qwen").model.save(str(base))
     AutoTokenizer.from_pretrained(base).save_pretrained(tmp_path / "converted")
     if not has_only_older_files:
@@ -164,7 +200,11 @@ def test_a_tokenizer_that_cannot_be_read_is_not_taken_on_trust(pool, tmp_path):
         (folder / "tokenizer.model").write_bytes(b"\n\x03\n\x01a")
     with pytest.raises(trimtab.BadInput, match="save_pretrained"):
         trimtab.upcycle(dense, tmp_path / "other", experts=2)
-    trimtab.prepare(tmp_path / "bytes", {"text": write_jsonl(tmp_path / "text.jsonl", [{"text": "the class"}] * 999)}, vocab=256)
+    trimtab.prepare(
+        tmp_path / "bytes",
+        {"text": write_jsonl(tmp_path / "text.jsonl", [{"text": "the class"}] * 999)},
+        vocab=256,
+    )
     with pytest.raises(trimtab.BadInput, match="cannot be compared"):
         pool.submit(JOB | {"init.path": sparse, "data.path": tmp_path / "bytes"})
     np.save(tmp_path / "tokens.npy", np.arange(9000, dtype="<u2") % 300)

@@ -37,7 +37,13 @@ impl Dataset {
         Self::open_with(path.as_ref(), Opener::default())
     }
 
-    /// The same, with every local file opened by `opener`.
+    /// The same, for a command that reads all of it, and so waits out an outage of S3.
+    #[cfg(feature = "prepare")]
+    pub fn open_for_transfer(path: &Path) -> Result<Self, DataError> {
+        if is_s3(path) { crate::s3::open_for_transfer(path).map(Self::on_s3) } else { Self::open(path) }
+    }
+
+    /// Like [`Self::open`], with every local file opened by `opener`.
     pub fn open_with(path: &Path, opener: Opener) -> Result<Self, DataError> {
         if is_s3(path) {
             return Ok(Self { opener, ..Self::on_s3(S3Dataset::open(path, Bucket::FIRST_CONTACT_TIMEOUT)?) });
@@ -252,8 +258,15 @@ impl Dataset {
     }
 
     /// Whether preparing it again would change nothing. The digest does not cover all special tokens.
-    pub(crate) fn is_whole_copy_of(&self, digest: blake3::Hash, special_tokens: &SpecialTokens) -> bool {
-        self.digest == digest && self.special_tokens() == special_tokens && self.verify_all().is_ok()
+    pub(crate) fn is_whole_copy_of(
+        &self,
+        digest: blake3::Hash,
+        special_tokens: &SpecialTokens,
+    ) -> Result<bool, DataError> {
+        match (self.digest == digest && self.special_tokens() == special_tokens).then(|| self.verify_all()) {
+            Some(Err(error @ DataError::Unreachable { .. })) => Err(error),
+            verified => Ok(verified.is_some_and(|it| it.is_ok())),
+        }
     }
 
     /// Reads the whole data set, and checks it against the digest. On S3 this reads the server's copy.

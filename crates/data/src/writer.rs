@@ -155,8 +155,9 @@ impl DatasetWriter {
         self.manifest.sources.sort_by(|a, b| a.name.cmp(&b.name));
         self.manifest.format = self.manifest.oldest_format();
         if self.out.join(MANIFEST_FILE).exists() {
-            let same =
-                |old: &Dataset| old.is_whole_copy_of(self.manifest.digest(), &self.manifest.special_tokens);
+            let same = |old: &Dataset| {
+                old.is_whole_copy_of(self.manifest.digest(), &self.manifest.special_tokens).unwrap_or(false)
+            };
             return Dataset::open(&self.out).ok().filter(same).ok_or_else(|| holds_another(&self.out));
         }
         write(&self.staging.path().join(MANIFEST_FILE), self.manifest.to_json().as_bytes())?;

@@ -188,6 +188,35 @@ fn a_template_that_is_given_with_more_text_is_kept() {
 }
 
 #[test]
+fn a_template_that_is_given_with_more_text_also_replaces_the_one_for_tools() {
+    let folder = Folder::new();
+    let text = folder.text_with_named_tokens();
+    let templates = ["default", "tool_use"].map(|name| json!({"name": name, "template": "old"}));
+    folder.write("tokenizer_config.json", json!({ "chat_template": templates }));
+    let old = Vocabulary::Dataset(Arc::new(folder.prepare(&Recipe { chat_template: None, ..text }).unwrap()));
+    let more = folder.recipe("more", folder.write("more.txt", "words ".repeat(100)), old);
+    let chat_template = Some(folder.write("new.jinja", TEMPLATE));
+    assert_eq!(
+        folder.prepare(&Recipe { chat_template, ..more }).unwrap().special_tokens().tool_use_template,
+        None
+    );
+}
+
+#[test]
+fn the_only_special_token_of_an_earlier_data_set_may_also_have_been_its_bos_token() {
+    let folder = Folder::new();
+    let text = folder.write("text.txt", "some words ".repeat(100));
+    let old = folder.prepare(&folder.recipe("text", text, Vocabulary::Size(260))).unwrap().path().to_owned();
+    let add_chat = || folder.prepare(&folder.chat_added_to(Dataset::open(&old).unwrap()));
+    add_chat().unwrap();
+    let mut manifest: serde_json::Map<String, Value> =
+        serde_json::from_slice(&fs::read(old.join("dataset.json")).unwrap()).unwrap();
+    manifest.remove("named_tokens");
+    fs::write(old.join("dataset.json"), json!(manifest).to_string()).unwrap();
+    assert!(add_chat().unwrap_err().to_string().contains("does not record its tokenizer's bos_token"));
+}
+
+#[test]
 fn a_time_in_a_conversation_from_parquet_is_refused() {
     let (folder, message) = (Folder::new(), message_with("required int64 day (TIMESTAMP_MILLIS);"));
     let schema =

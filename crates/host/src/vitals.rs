@@ -32,10 +32,14 @@ pub(super) async fn report(
     loop {
         let (elapsed, stopped) = ticker.tick().await;
         round += 1;
+        // One tensor of the initial weights may take minutes to arrive.
+        let is_importing = trimtab_data::S3File::take_has_moved();
+        drop(is_importing.then(|| meter.calls.begin()));
         let (compute, processor) = (meter.calls.take(), meter.take_processor_time());
         let sleep = meter.times_asleep_inside_a_poll();
-        let is_poll_blocked =
-            std::mem::replace(&mut last_sleep, sleep).is_some_and(|last| sleep == Some(last));
+        let is_poll_blocked = std::mem::replace(&mut last_sleep, sleep)
+            .is_some_and(|last| sleep == Some(last))
+            && !is_importing;
         let vitals = Vitals {
             elapsed,
             stopped,

@@ -14,7 +14,8 @@ impl JobSpec {
     /// `earlier` is the job that this spec goes on with, if there is one.
     pub(crate) fn bind_data(&mut self, data: &Dataset, earlier: Option<&Job>) -> Result<(), JobError> {
         self.data.check_sources(data)?;
-        self.eval.digests.extend(earlier.iter().flat_map(|job| job.spec.eval.digests.clone()));
+        let digests = earlier.map(|job| self.digests_of_sets_in(&job.spec));
+        self.eval.digests.extend(digests.unwrap_or_default());
         let earlier = earlier.filter(|job| job.data_digest == data.digest()).map(|job| &job.spec.data);
         let is_new = self.fork.is_none() && earlier.is_none_or(|saved| saved.packing.is_some());
         if earlier.is_some_and(|saved| saved.carries_quotas.is_none()) {

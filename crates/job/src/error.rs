@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use trimtab_data::DataError;
 
-/// Why a job was refused. All of these are bad input.
+/// Why a job was refused. All of these are bad input, except for an [outage](Self::is_outage).
 #[derive(Debug, thiserror::Error)]
 pub enum JobError {
     /// The file could not be read.
@@ -47,6 +47,15 @@ pub enum JobError {
 }
 
 impl JobError {
+    /// Whether the server that has one of the job's inputs is down, so that the same job may be accepted later.
+    pub fn is_outage(&self) -> bool {
+        match self {
+            Self::Data(error) => error.is_outage(),
+            Self::Init(error) => error.is_outage,
+            _ => false,
+        }
+    }
+
     pub(crate) fn key(key: impl Into<String>, problem: impl Into<String>) -> Self {
         Self::Key { key: key.into(), problem: problem.into() }
     }

@@ -2,10 +2,11 @@
 //!
 //! Invariant: a bound job names each by its real path and its digest, so all hosts score the same tokens.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use trimtab_data::{DataConfig, Dataset, Heldout, Packing};
+use trimtab_data::{DataConfig, DataError, Dataset, Heldout, Packing, canonical_s3_url, is_s3};
 
 use crate::{JobError, JobSpec};
 
@@ -51,12 +52,28 @@ impl JobSpec {
         Err(JobError::key("eval.sets", problem))
     }
 
+    /// The digests that `earlier` has of its sets. A cache would answer for one, so it does not pass to another address on S3.
+    pub(crate) fn digests_of_sets_in(&self, earlier: &Self) -> BTreeMap<String, String> {
+        let mut digests = earlier.eval.digests.clone();
+        let has_moved = |name: &str| {
+            self.eval.sets.get(name).is_some_and(|path| {
+                is_s3(path) && earlier.eval.sets.get(name) != canonical_s3_url(path).as_ref()
+            })
+        };
+        digests.retain(|name, _| !has_moved(name));
+        digests
+    }
+
     /// `data` is what the job trains on. The digests that the spec has so far are of sets that were admitted earlier.
     pub(crate) fn bind_eval_sets(&mut self, data: &Dataset) -> Result<(), JobError> {
         let admitted = std::mem::take(&mut self.eval.digests);
         for (name, path) in self.eval.sets.clone() {
-            let unusable = |error| JobError::key(key_of(&name), format!("cannot be used: {error}"));
-            let set = Dataset::open_with(&path, data.opener().clone()).map_err(unusable)?;
+            let unusable = |error: DataError| match error.is_outage() {
+                true => error.into(),
+                false => JobError::key(key_of(&name), format!("cannot be used: {error}")),
+            };
+            let known = admitted.get(&name).and_then(|hex| Some((&*path, hex.parse().ok()?)));
+            let set = Dataset::open_again(&path, data.opener().clone(), known).map_err(unusable)?;
             set.check_tokenizer_is_that_of(data, &key_of(&name))?;
             let mut config = self.config_of(&set, data);
             if admitted.get(&name) != Some(&set.digest().to_string()) {

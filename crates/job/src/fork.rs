@@ -194,6 +194,7 @@ impl Job {
             as_packed.check_mask_shows_prompts(&data)?;
         }
         spec.find_eval_sets(|key, path| open_data(key, path).map(|set| set.path().to_owned()))?;
+        spec.eval.digests = spec.digests_of_sets_in(&made.unwrap_or(self).spec);
         let step = point.step;
         spec.fork = Some(point);
         if named.get("data").is_some_and(|it| it.get("skip_steps").is_some()) {

@@ -64,22 +64,20 @@ impl InitConfig {
         vocab: usize,
         opener: &Opener,
     ) -> Result<ModelFolder, JobError> {
-        if spec.torch.is_none() {
-            let (theirs, their_vocab) = ModelFolder::read_config_with(&self.path, &open_file(opener))?;
-            if theirs.experts == 2
-                && with_twin_experts(&spec.model).is_some()
-                && let Some(folder) =
-                    ModelFolder::open_with(&self.path, open_file(opener))?.without_twin_experts()?
-            {
-                Self::check_sizes(
-                    (&spec.model, vocab),
-                    (&ModelConfig { experts: 1, ..theirs }, their_vocab),
-                )?;
-                return Ok(folder);
-            }
-            Self::check_sizes((&spec.model, vocab), (&theirs, their_vocab))?;
+        let open = || ModelFolder::open_with(&self.path, open_file(opener));
+        if spec.torch.is_some() {
+            return Ok(open()?);
         }
-        Ok(ModelFolder::open_with(&self.path, open_file(opener))?)
+        let (theirs, their_vocab) = ModelFolder::read_config_with(&self.path, &open_file(opener))?;
+        if theirs.experts == 2
+            && let Some(twin) = with_twin_experts(&spec.model)
+            && let Some(folder) = open()?.into_published(&twin).without_twin_experts()?
+        {
+            Self::check_sizes((&spec.model, vocab), (&ModelConfig { experts: 1, ..theirs }, their_vocab))?;
+            return Ok(folder);
+        }
+        Self::check_sizes((&spec.model, vocab), (&theirs, their_vocab))?;
+        Ok(open()?.into_published(&spec.model))
     }
 
     /// Fails unless a job's model can start from the weights of another. Each comes with its vocabulary's size.

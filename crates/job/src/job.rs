@@ -152,6 +152,15 @@ impl Job {
         (&self.spec.data.path, self.data_digest)
     }
 
+    /// The same for whichever of its data and its `eval.sets` was found at `path`.
+    pub fn known_at<'p>(&self, path: &'p std::path::Path) -> Option<(&'p std::path::Path, blake3::Hash)> {
+        if self.spec.data.path == path {
+            return Some((path, self.data_digest));
+        }
+        let (name, _) = self.spec.eval.sets.iter().find(|(_, set)| *set == path)?;
+        Some((path, self.spec.eval.digests.get(name)?.parse().ok()?))
+    }
+
     /// Fails unless `data` is the data set that the job was bound to.
     pub fn check_data(&self, data: &Dataset) -> Result<(), JobError> {
         if data.digest() == self.data_digest && data.vocab() == self.vocab {

@@ -1,5 +1,8 @@
 //! How a command fails, and the exit status that each kind of failure gets.
 
+use trimtab_data::DataError;
+use trimtab_job::JobError;
+
 /// What a command returns.
 pub type Outcome<T = ()> = Result<T, Failure>;
 
@@ -32,12 +35,16 @@ impl<E: Into<anyhow::Error>> From<E> for Failure {
 
 /// Marks an error as the user's to put right.
 pub trait BadInput<T> {
-    /// Gives the error exit status 2.
+    /// Gives the error exit status 2, unless it is an outage of S3.
     fn bad_input(self) -> Outcome<T>;
 }
 
 impl<T, E: Into<anyhow::Error>> BadInput<T> for Result<T, E> {
     fn bad_input(self) -> Outcome<T> {
-        self.map_err(|error| Failure::BadInput(error.into()))
+        self.map_err(Into::into).map_err(|error: anyhow::Error| {
+            let is_outage = error.downcast_ref().is_some_and(JobError::is_outage)
+                || error.downcast_ref().is_some_and(DataError::is_outage);
+            if is_outage { Failure::Other(error) } else { Failure::BadInput(error) }
+        })
     }
 }

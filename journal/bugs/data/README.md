@@ -55,3 +55,8 @@
 | [CN7](cn7-a-template-with-more-text.md) | `--from` ignored `--chat-template` when it added text. |
 | [CN8](cn8-times-from-parquet.md) | A date in a tool call from Parquet was trained in another spelling. |
 | [CL6](cl6-a-listing-without-bound.md) | A `data.path` that named a large prefix on S3 took the server's memory. |
+| [EX1 to EX6](ex1-ex6-faults-of-s3.md) | One ordinary fault of S3 ended an upload, a copy or a prune. |
+| [MD15](md15-slow-tensors.md) | Large tensors never loaded from a slow S3. |
+| [RN24](rn24-an-index-outside-the-cache.md) | A chat job could not restart from a full cache. |
+| [CL7](cl7-an-outage-as-bad-input.md) | An outage of S3 made a job with `init.path` bad input. |
+| [CT13, CT16](ct13-ct16-more-that-from-lost.md) | `--from` still lost a BOS token, and kept a replaced template for tools. |

@@ -19,3 +19,15 @@
 | [T7](t7-one-expert.md) | The export of a job with sigmoid gates and one expert crashed in transformers. |
 | [Y3](y3-unsaved-buffers.md) | Loading an export silently built other values in the buffers that it lacks. |
 | [Y5](y5-code-of-another-export.md) | A second export got the first one's code. |
+| [MD2](md2-an-own-model-as-its-class.md) | The export of an own model was trained as its stock class. |
+| [MD3, MD6](md3-md6-files-that-the-hub-left-out.md) | A name on the hub gave other weights and templates than its files. |
+| [MD4, SU10](md4-su10-another-tokenizer.md) | A job took data with another tokenizer than its model. |
+| [MD5](md5-upcycling-changed-the-tokens.md) | `upcycle` changed how text is split. |
+| [MD8](md8-a-rounded-base.md) | An adapter with its base was not the merged model. |
+| [SU11](su11-a-frozen-bias-moved.md) | A selection bias that was named as frozen moved. |
+| [CL10](cl10-a-cut-download.md) | A download that was cut short was taken for whole. |
+| [EX11 to EX15](ex11-ex15-the-hub-as-in-transformers.md) | The hub failed where transformers copes. |
+| [MD10, CL8, RN26, MD13, CL16](md10-cl8-rn26-md13-cl16-names-in-every-command.md) | A name on the hub was refused by `sweep`, and with `[torch]` keys. |
+| [MD11](md11-infinity-in-a-config.md) | A `config.json` with `Infinity` was refused. |
+| [MD12](md12-a-rope-that-follows-the-length.md) | The advised engine refused `longrope` and `dynamic` too. |
+| [EX20](ex20-stacked-experts.md) | A folder with stacked experts was refused as incomplete. |

@@ -25,6 +25,7 @@ from ._layers import Layer, ListedLayer, StackedLayer, Weight, stacks_experts
 from ._reporting import Report, reporting_to
 from ._seeds import all_seeded, seeded
 from ._trace import Attributes, Trace
+from ._rope import keep_frequencies
 from ._unsaved import fingerprints
 
 IGNORED_TARGET = -100
@@ -78,6 +79,7 @@ class Model:
         if not isinstance(self.module, nn.Module):
             raise UnsupportedModel(f"model() must return a torch.nn.Module, not {type(self.module).__name__}")
         self.recipes = settle(self.module.train())
+        keep_frequencies(self.module)
         self.named = dict(self.module.named_parameters())
         _check_weights(self.named)
 

@@ -71,7 +71,9 @@ pub fn run(command: Command, output: Output) -> Outcome {
             }
             prepare_with_bar(args, output)
         }
-        Command::Verify { path } => Dataset::open(path).and_then(|data| data.verify_all().map(|()| data)),
+        Command::Verify { path } => {
+            Dataset::open_for_transfer(&path).and_then(|data| data.verify_all().map(|()| data))
+        }
     };
     describe(&data.map_err(failure)?, output)
 }
@@ -82,7 +84,7 @@ pub(super) fn failure(error: DataError) -> Failure {
 
 fn prepare_with_bar(args: PrepareArgs, output: Output) -> Result<Dataset, DataError> {
     let vocabulary = match args.from {
-        Some(old) => Vocabulary::Dataset(Dataset::open(old)?.into()),
+        Some(old) => Vocabulary::Dataset(Dataset::open_for_transfer(&old)?.into()),
         None => args.tokenizer.map_or(Vocabulary::Size(args.vocab), Vocabulary::File),
     };
     let PrepareArgs { sources, field, separator, chat_template, .. } = args;

@@ -148,6 +148,7 @@ pub fn prepare(
         tokenizer.special_tokens = old.special_tokens().clone();
         if given.is_some() && !old.has_loss_mask() {
             tokenizer.special_tokens.chat_template = given;
+            tokenizer.special_tokens.tool_use_template = None;
         }
     }
     let make = |out: &Path| tokenize(out, recipe, &sources, &tokenizer, report);

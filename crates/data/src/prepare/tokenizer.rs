@@ -32,7 +32,7 @@ pub(super) struct Tokenizer {
     pub json: Vec<u8>,
     pub separator: String,
     pub special_tokens: SpecialTokens,
-    /// Those of a user's tokenizer, if they are known.
+    /// Those that the tokenizer names, if they are known.
     pub named_tokens: Option<BTreeMap<String, String>>,
     /// Without one, each byte is its own token, even where the text is not UTF-8.
     model: Option<tokenizers::Tokenizer>,
@@ -115,7 +115,7 @@ impl Tokenizer {
             json,
             separator: separator.into(),
             special_tokens,
-            named_tokens: None,
+            named_tokens: Some(BTreeMap::new()),
             model: Some(model),
             older_model: None,
         })
@@ -231,17 +231,18 @@ impl Tokenizer {
             Regex::new(r"\b(bos|eos|pad|unk|sep|cls|mask)_token\b").expect("the pattern is constant")
         });
         let described: Value = serde_json::from_slice(&self.json).unwrap_or_default();
-        let mut added = described["added_tokens"].as_array().into_iter().flatten();
-        if old.named_tokens().is_some()
-            || old.has_loss_mask()
-            || added.all(|it| it["content"] == self.separator)
-        {
+        let added = described["added_tokens"].as_array().map_or(&[][..], Vec::as_slice);
+        if old.named_tokens().is_some() || old.has_loss_mask() || added.is_empty() {
             return Ok(());
         }
         let SpecialTokens { chat_template, tool_use_template, bos_token, other_tokens, .. } =
             &self.special_tokens;
-        let is_known =
-            |name: &str| other_tokens.contains_key(name) || name == "bos_token" && bos_token.is_some();
+        let has_only_the_separator = added.iter().all(|it| it["content"] == self.separator);
+        let is_known = |name: &str| match name {
+            "bos_token" => bos_token.is_some(),
+            "eos_token" => has_only_the_separator,
+            _ => other_tokens.contains_key(name),
+        };
         let mut used = chat_template.iter().chain(tool_use_template).flat_map(|it| NAME.find_iter(it));
         let Some(name) = used.find(|name| !is_known(name.as_str())) else { return Ok(()) };
         let problem = format!(

@@ -12,10 +12,11 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::path::Path as Key;
-use object_store::{BackoffConfig, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{BackoffConfig, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig};
 use tokio::runtime::Runtime;
 
 use super::per_process::PerProcess;
+use super::replies::{Connector, code_in};
 use crate::DataError;
 
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
@@ -67,10 +68,11 @@ pub fn s3_settings(url: &Path) -> Result<(AmazonS3Builder, Key), DataError> {
         parse(url).ok_or_else(|| DataError::bad_input(url, "is malformed; write s3://BUCKET/PREFIX"))?;
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with a C compiler alone")]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let settings = AmazonS3Builder::from_env().with_bucket_name(name);
+    let settings = AmazonS3Builder::from_env().with_bucket_name(name).with_http_connector(Connector);
     // As in the AWS tools, an endpoint that is spelt with http:// is consent enough.
-    let is_plain =
-        settings.get_config_value(&AmazonS3ConfigKey::Endpoint).is_some_and(|it| it.starts_with("http://"));
+    let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    let endpoint = endpoints.iter().find_map(|key| settings.get_config_value(key));
+    let is_plain = endpoint.is_some_and(|it| it.starts_with("http://"));
     Ok((if is_plain { settings.with_allow_http(true) } else { settings }, key))
 }
 
@@ -123,29 +125,14 @@ impl Bucket {
 
     /// The first `count` objects under `prefix`, or all if there are fewer.
     pub fn list_first(&self, prefix: &Key, count: usize) -> Result<Vec<ObjectMeta>, DataError> {
-        let begin = || (Vec::new(), self.store().list(Some(prefix)).take(count).try_chunks(1000));
-        let ((mut objects, mut pages), mut most, mut moved_at) = (begin(), 0, Instant::now());
+        let (mut objects, mut pages) =
+            (Vec::new(), self.store().list(Some(prefix)).take(count).try_chunks(1000));
         loop {
             // Page by page, so that the time limit is not on the length of the listing.
             let next = async move { Ok((pages.try_next().await.map_err(|error| error.1)?, pages)) };
-            match self.wait(prefix, next) {
-                Ok((None, _)) => return Ok(objects),
-                Ok((Some(page), rest)) => {
-                    objects.extend(page);
-                    pages = rest;
-                }
-                // The client repeats a request that fails, but not one whose answer is cut short.
-                Err(DataError::Unreachable { is_outage: true, .. })
-                    if moved_at.elapsed() < self.retry_timeout =>
-                {
-                    std::thread::sleep(BACKOFF_MAX / 4);
-                    (objects, pages) = begin();
-                }
-                Err(error) => return Err(error),
-            }
-            if objects.len() > most {
-                (most, moved_at) = (objects.len(), Instant::now());
-            }
+            let (Some(page), rest) = self.wait(prefix, next)? else { return Ok(objects) };
+            objects.extend(page);
+            pages = rest;
         }
     }
 
@@ -160,12 +147,54 @@ impl Bucket {
 
     /// The bytes of several objects, fetched side by side.
     pub fn read<const N: usize>(&self, parts: [(&Key, Range<u64>); N]) -> Result<[Bytes; N], DataError> {
-        let first = parts[0].0;
-        let reads = parts.map(|(key, range)| {
-            self.request(key, async move |store, key| store.get_range(&key, range).await)
-        });
-        let parts = self.wait(first, futures::future::try_join_all(reads))?;
-        Ok(parts.try_into().expect("there is one answer for each request"))
+        self.read_version(parts, None, || ())
+    }
+
+    /// The same, of objects that must have `entity_tag` if one is given. `on_arrival` is called as bytes come in.
+    ///
+    /// It may take any time while it moves: an attempt that has brought some bytes is followed by one for the rest.
+    pub fn read_version<const N: usize>(
+        &self,
+        mut parts: [(&Key, Range<u64>); N],
+        entity_tag: Option<&str>,
+        on_arrival: fn(),
+    ) -> Result<[Bytes; N], DataError> {
+        let mut contents =
+            parts.each_ref().map(|(_, range)| Vec::with_capacity((range.end - range.start) as usize));
+        while let Some(&(first, _)) = parts.iter().find(|(_, rest)| !rest.is_empty()) {
+            let (sender, arrived) = mpsc::channel();
+            let unfinished = parts.iter().enumerate().filter(|(_, (_, rest))| !rest.is_empty());
+            let reads = unfinished.map(|(part, (key, rest))| {
+                let (options, sender) = (
+                    GetOptions::new().with_range(Some(rest.clone())).with_if_match(entity_tag),
+                    sender.clone(),
+                );
+                self.request(key, async move |store, key| {
+                    let mut pieces = store.get_opts(&key, options).await?.into_stream();
+                    while let Some(piece) = pieces.try_next().await? {
+                        on_arrival();
+                        drop(sender.send((part, piece)));
+                    }
+                    Ok(())
+                })
+            });
+            let (outcome, mut has_moved) = (self.wait(first, futures::future::try_join_all(reads)), false);
+            for (part, piece) in arrived.try_iter() {
+                contents[part].extend_from_slice(&piece);
+                parts[part].1.start += piece.len() as u64;
+                has_moved |= !piece.is_empty();
+            }
+            match outcome {
+                Err(error) if !(has_moved && error.is_outage()) => return Err(error),
+                Ok(_) if !has_moved => return Err(self.outage(first, "the reply was empty".into())),
+                _ => {}
+            }
+        }
+        Ok(contents.map(Bytes::from))
+    }
+
+    fn outage(&self, key: &Key, problem: String) -> DataError {
+        DataError::Unreachable { url: self.url(key), problem, is_outage: true }
     }
 
     pub(super) fn request<F, R>(&self, key: &Key, request: F) -> R
@@ -190,8 +219,7 @@ impl Bucket {
             return answer.map_err(|error| refusal(&self.url(key), &error));
         }
         task.abort();
-        let problem = format!("no answer in {} s", started.elapsed().as_secs());
-        Err(DataError::Unreachable { url: self.url(key), problem, is_outage: true })
+        Err(self.outage(key, format!("no answer in {} s", started.elapsed().as_secs())))
     }
 }
 
@@ -199,11 +227,11 @@ fn refusal(url: &Path, error: &object_store::Error) -> DataError {
     // The outer messages repeat the address and the retry settings.
     let causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
     let is_down = causes.clone().filter_map(|cause| cause.downcast_ref::<HttpError>()).any(|error| {
-        use HttpErrorKind::{Connect, Interrupted, Request, Timeout};
-        matches!(error.kind(), Connect | Request | Timeout | Interrupted)
+        use HttpErrorKind::{Connect, Decode, Interrupted, Request, Timeout};
+        matches!(error.kind(), Connect | Request | Timeout | Interrupted | Decode)
     });
     let cause = causes.last().map(ToString::to_string).unwrap_or_default();
-    let code = cause.split_once("<Code>").and_then(|(_, rest)| Some(rest.split_once("</Code>")?.0));
+    let code = code_in(&cause);
     let problem = code.unwrap_or(&cause).trim_end_matches([' ', ':']).to_owned();
     match error {
         object_store::Error::NotFound { .. } if code != Some("NoSuchBucket") => {
@@ -217,7 +245,8 @@ fn refusal(url: &Path, error: &object_store::Error) -> DataError {
             DataError::bad_input(url, "was replaced while it was being read; start again")
         }
         _ => {
-            let is_outage = is_down || cause.contains("status code: 5");
+            let is_outage =
+                is_down || ["5", "408", "429"].iter().any(|it| cause.contains(&format!("status code: {it}")));
             DataError::Unreachable { url: url.to_owned(), problem, is_outage }
         }
     }

@@ -45,7 +45,7 @@ pub(crate) struct S3Dataset {
 }
 
 impl S3Dataset {
-    /// Asks the server what is at `url`, and checks the size of every file.
+    /// Asks the server what is at `url`, and checks the size of every file. Its reads are at least as patient.
     pub fn open(url: &Path, retry_timeout: Duration) -> Result<Self, DataError> {
         let (bucket, prefix) = Bucket::at(url, retry_timeout)?;
         let objects = bucket.list_first(&prefix, LISTED_MAX)?;
@@ -61,7 +61,11 @@ impl S3Dataset {
             return Err(DataError::NotPrepared(url.to_owned()));
         };
         let [json] = bucket.read([(&key, 0..bytes.min(MANIFEST_BYTES_MAX))])?;
-        let data = Self::with_manifest(url, Manifest::parse(&json, &bucket.url(&key))?)?;
+        let data = Self::with_manifest(
+            url,
+            Manifest::parse(&json, &bucket.url(&key))?,
+            retry_timeout.max(READ_RETRY_TIMEOUT),
+        )?;
         for (name, expected_bytes) in data.file_sizes() {
             let (bytes, key) = size_of(&name)?;
             let problem = match bytes {
@@ -84,11 +88,11 @@ impl S3Dataset {
         let cached = Manifest::read(&super::cache::root().join(digest.to_string()), &Opener::default()).ok();
         cached
             .filter(|manifest| manifest.digest() == digest)
-            .map(|manifest| Self::with_manifest(url, manifest))
+            .map(|manifest| Self::with_manifest(url, manifest, READ_RETRY_TIMEOUT))
     }
 
-    fn with_manifest(url: &Path, manifest: Manifest) -> Result<Self, DataError> {
-        let (bucket, prefix) = Bucket::at(url, READ_RETRY_TIMEOUT)?;
+    fn with_manifest(url: &Path, manifest: Manifest, retry_timeout: Duration) -> Result<Self, DataError> {
+        let (bucket, prefix) = Bucket::at(url, retry_timeout)?;
         let cache = CacheEntry::open(manifest.digest()).inspect_err(|error| warn_uncached(url, error)).ok();
         let data = Self {
             bucket,
@@ -122,8 +126,12 @@ impl S3Dataset {
         let key = self.prefix.clone().join(name);
         let get = self.bucket.request(&key, async |store, key| store.get(&key).await);
         let object = self.bucket.wait(&key, get)?;
-        check_tokenizer_size(&self.bucket.url(&key), object.meta.size)?;
-        let bytes = self.bucket.wait(&key, object.bytes())?;
+        let size = object.meta.size;
+        check_tokenizer_size(&self.bucket.url(&key), size)?;
+        let [bytes] = match self.bucket.wait(&key, object.bytes()) {
+            Err(error) if error.is_outage() => self.bucket.read([(&key, 0..size)])?,
+            whole => [whole?],
+        };
         self.cache_small_file(name, &bytes);
         Ok(bytes.into())
     }
@@ -174,7 +182,13 @@ impl S3Dataset {
     }
 
     fn read_cache(&self, array: usize, pages: &Range<u64>) -> Option<Bytes> {
-        let (files, entry) = (&self.cached_files.get()?.as_ref()?[array], &self.arrays[array]);
+        let entry = &self.arrays[array];
+        // A process that does not fill the cache, or not yet, still uses what is there.
+        let open = |name: &str| File::open(self.cache.as_ref()?.path(name)).ok();
+        let files = match self.cached_files.get() {
+            Some(files) => &files.as_ref()?[array],
+            None => &[open(&entry.name)?, open(&entry.sums_name)?],
+        };
         let read = |file: &File, range: &Range<u64>| {
             let mut bytes = vec![0; (range.end - range.start) as usize];
             file.read_exact_at(&mut bytes, range.start).ok().map(|()| bytes)

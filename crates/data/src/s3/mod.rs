@@ -15,6 +15,7 @@ mod outbox;
 mod per_process;
 #[cfg(feature = "prepare")]
 mod reader;
+mod replies;
 #[cfg(feature = "prepare")]
 mod upload;
 
@@ -24,7 +25,10 @@ pub use self::bucket::s3_settings;
 pub use self::file::S3File;
 pub(crate) use self::{bucket::Bucket, dataset::S3Dataset};
 #[cfg(feature = "prepare")]
-pub(crate) use self::{reader::Object, upload::Upload};
+pub(crate) use self::{
+    reader::{Object, open_for_transfer},
+    upload::Upload,
+};
 
 /// Whether a path is an `s3://` address, and so not a path of this machine.
 pub fn is_s3(path: &Path) -> bool {

@@ -13,9 +13,9 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures::TryStreamExt;
 use object_store::path::Path as Key;
-use object_store::{GetOptions, ObjectMeta, ObjectStore};
+use object_store::{ObjectMeta, ObjectStore};
 
-use super::bucket::Bucket;
+use super::{Bucket, S3Dataset};
 use crate::DataError;
 
 /// Preparing may take hours, and should not be lost to a restart of the server.
@@ -35,6 +35,12 @@ pub(super) fn bucket_for_transfer(url: &Path) -> Result<(Bucket, Key), DataError
         HAS_ANSWERED.store(true, Ordering::Relaxed);
     }
     Bucket::at(url, TRANSFER_RETRY_TIMEOUT)
+}
+
+/// A data set whose reads wait out an outage in the same way.
+pub(crate) fn open_for_transfer(url: &Path) -> Result<S3Dataset, DataError> {
+    bucket_for_transfer(url)?;
+    S3Dataset::open(url, TRANSFER_RETRY_TIMEOUT)
 }
 
 #[derive(Clone, Debug)]
@@ -88,14 +94,9 @@ impl Object {
     }
 
     pub fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        if range.is_empty() {
-            return Ok(Bytes::new());
-        }
-        let options = GetOptions::new().with_range(Some(range)).with_if_match(self.meta.e_tag.clone());
-        let key = &self.meta.location;
-        let get =
-            self.bucket.request(key, async |store, key| store.get_opts(&key, options).await?.bytes().await);
-        self.bucket.wait(key, get).map_err(io::Error::other)
+        let read =
+            self.bucket.read_version([(&self.meta.location, range)], self.meta.e_tag.as_deref(), || ());
+        read.map(|[bytes]| bytes).map_err(io::Error::other)
     }
 
     pub fn stream_from(&self, position: u64) -> impl Read + Send + use<> {

@@ -71,7 +71,7 @@ impl Upload {
         let open = || S3Dataset::open(&url, TRANSFER_RETRY_TIMEOUT).map(Dataset::on_s3);
         match open() {
             Err(DataError::NotPrepared(_)) => {}
-            Ok(old) if old.is_whole_copy_of(local.digest(), local.special_tokens()) => return Ok(old),
+            Ok(old) if old.is_whole_copy_of(local.digest(), local.special_tokens())? => return Ok(old),
             Err(error @ DataError::Unreachable { .. }) => return Err(error),
             _ => return Err(holds_another(&url)),
         }
@@ -158,7 +158,13 @@ impl Upload {
         let parts = entity_tags.into_iter().map(|content_id| PartId { content_id }).collect();
         let complete = bucket
             .request(&key, async move |store, key| store.complete_multipart(&key, &upload_id, parts).await);
-        bucket.wait(&key, complete).map(drop)
+        match bucket.wait(&key, complete) {
+            // The reply to an earlier attempt was lost, and the server has forgotten the upload that it completed.
+            Err(DataError::Damaged { .. }) if bucket.head(&key)?.is_some_and(|it| it.size == file.bytes) => {
+                Ok(())
+            }
+            outcome => outcome.map(drop),
+        }
     }
 }
 

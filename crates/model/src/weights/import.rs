@@ -276,6 +276,12 @@ impl ModelFolder {
         Ok(Some(self))
     }
 
+    /// The folder with the tensors of the published form of `model`, also if it has those of transformers' `state_dict`.
+    pub fn into_published(mut self, model: &ModelConfig) -> Self {
+        super::state_dict::publish(&mut self.tensors, model);
+        self
+    }
+
     fn checksum_at(&self, shard: usize, start: usize, end: usize) -> Result<u32, FolderError> {
         let Shard { path, file, data_offset } = &self.shards[shard];
         let (mut hasher, mut buffer) = (crc32fast::Hasher::new(), vec![0; READ_VALUES]);
@@ -295,26 +301,25 @@ impl ModelFolder {
     pub fn has_other_added_tokens(&self, tokenizer_json: &[u8]) -> Result<bool, FolderError> {
         let path = self.path.join(ExportFile::Tokenizer.name());
         let ours = read_if_present(&path, &self.open, |file| added_tokens(&read_text(file)?))?;
-        let mut all = self.declared_tokens();
+        let mut all = self.declared_tokens()?;
         all.extend(ours.into_iter().flatten());
         let theirs = added_tokens(tokenizer_json).unwrap_or_default();
         Ok(all.iter().any(|(text, id)| theirs.get(text).is_some_and(|their| their != id)))
     }
 
-    /// The tokens that transformers adds from the files beside `tokenizer.json`. One that cannot be read declares none.
-    fn declared_tokens(&self) -> BTreeMap<String, u64> {
+    /// The tokens that transformers adds from the files beside `tokenizer.json`. One that is not JSON declares none.
+    fn declared_tokens(&self) -> Result<BTreeMap<String, u64>, FolderError> {
         let read = |name: &str| {
-            let json =
-                read_if_present(&self.path.join(name), &self.open, |file| parse_json(&read_text(file)?));
-            json.ok().flatten().unwrap_or_default()
+            let text = read_if_present(&self.path.join(name), &self.open, read_text)?;
+            Ok::<_, FolderError>(text.and_then(|text| parse_json(&text).ok()).unwrap_or_default())
         };
-        if let Some(by_number) = read("tokenizer_config.json")["added_tokens_decoder"].as_object() {
+        if let Some(by_number) = read("tokenizer_config.json")?["added_tokens_decoder"].as_object() {
             let numbered = |(id, token): (&String, &Value)| {
                 Some((token["content"].as_str()?.to_owned(), id.parse().ok()?))
             };
-            return by_number.iter().filter_map(numbered).collect();
+            return Ok(by_number.iter().filter_map(numbered).collect());
         }
-        serde_json::from_value(read("added_tokens.json")).unwrap_or_default()
+        Ok(serde_json::from_value(read("added_tokens.json")?).unwrap_or_default())
     }
 
     /// Fills `values` with those of a tensor from index `first` on, and returns their share of the digest.
@@ -548,7 +553,10 @@ fn read_if_present<T>(
 }
 
 fn unreadable(path: &Path) -> impl Fn(io::Error) -> FolderError {
-    move |error| {
-        FolderError::new(path, format!("cannot be read ({error}); use a folder from `trimtab export`"))
+    move |error| match error.kind() {
+        io::ErrorKind::HostUnreachable => {
+            FolderError { is_outage: true, ..FolderError::new(path, format!("cannot be read ({error})")) }
+        }
+        _ => FolderError::new(path, format!("cannot be read ({error}); use a folder from `trimtab export`")),
     }
 }

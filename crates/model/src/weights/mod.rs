@@ -9,6 +9,7 @@ mod import;
 mod own_model;
 mod peft;
 pub(crate) mod same_config;
+mod state_dict;
 mod twin;
 mod upcycle;
 
@@ -36,11 +37,13 @@ pub type TensorList = Vec<(String, Vec<usize>)>;
 pub struct FolderError {
     path: PathBuf,
     problem: String,
+    /// Whether the server that has the folder is down.
+    pub is_outage: bool,
 }
 
 impl FolderError {
     fn new(path: &Path, problem: impl Into<String>) -> Self {
-        Self { path: path.to_owned(), problem: problem.into() }
+        Self { path: path.to_owned(), problem: problem.into(), is_outage: false }
     }
 }
 

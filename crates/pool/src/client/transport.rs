@@ -480,6 +480,10 @@ mod tests {
     /// Downloads ten bytes, with no time for an outage, from a server that closes each connection after three. It has
     /// a new file from each of the connections in `changes` on.
     async fn download(changes: Vec<u8>) -> Result<Vec<u8>, ClientError> {
+        download_with("content-length", changes).await
+    }
+
+    async fn download_with(length_header: &'static str, changes: Vec<u8>) -> Result<Vec<u8>, ClientError> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let urls = vec![format!("http://{}", listener.local_addr().unwrap())];
         tokio::spawn(async move {
@@ -495,7 +499,7 @@ mod tests {
                 }
                 let (status, first) = if is_same { (206, first) } else { (200, 0) };
                 let head = format!(
-                    "HTTP/1.1 {status} \r\netag: \"{version}\"\r\ncontent-length: {}\r\n\r\n",
+                    "HTTP/1.1 {status} \r\netag: \"{version}\"\r\n{length_header}: {}\r\n\r\n",
                     10 - first
                 );
                 let answer =
@@ -511,8 +515,15 @@ mod tests {
         };
         let call = Call { method: Method::GET, path: &[], timeout: Duration::from_secs(60) };
         let file = tempfile::NamedTempFile::new().unwrap();
-        Transport::new(config, Duration::ZERO)?.save(call, |request| request, file.path(), || true).await?;
+        Transport::new(config, Duration::ZERO)?
+            .save(call, |request| request, file.path(), || file.path().metadata().unwrap().len() == 10)
+            .await?;
         Ok(std::fs::read(file.path()).unwrap())
+    }
+
+    #[tokio::test]
+    async fn a_download_goes_on_after_a_cut_in_a_reply_without_a_length() {
+        assert_eq!(download_with("no-length", vec![]).await.unwrap(), Vec::from_iter(0..10));
     }
 
     #[tokio::test]

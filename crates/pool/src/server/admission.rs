@@ -96,7 +96,7 @@ fn bind(
 ) -> Result<(Job, Dataset), ApiError> {
     let data = open_checked(roots, "data.path", &spec.data.path, earlier, checked)?;
     spec.find_eval_sets(|key, path| {
-        open_checked(roots, key, path, None, &[]).map(|set| set.path().to_owned())
+        open_checked(roots, key, path, earlier, &[]).map(|set| set.path().to_owned())
     })?;
     if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
         *path = resolve(roots, "init.path", path)?;
@@ -104,7 +104,7 @@ fn bind(
             return Err(ApiError::forbidden("`init.path` holds the initial weights of another job"));
         }
     }
-    let job = Job { upload, ..Job::bind_again(spec, &data, earlier).map_err(ApiError::invalid)? };
+    let job = Job { upload, ..Job::bind_again(spec, &data, earlier)? };
     check_all_bound(roots, &job, earlier)?;
     Ok((job, data))
 }
@@ -237,11 +237,10 @@ pub(super) fn open_checked(
     earlier: Option<&Job>,
     checked: &[(PathBuf, blake3::Hash)],
 ) -> Result<Dataset, ApiError> {
-    let refusal = |error: DataError| {
-        if error.is_outage() { ApiError::unavailable(error.to_string()) } else { ApiError::invalid(error) }
-    };
+    let refusal = |error: DataError| ApiError::from(trimtab_job::JobError::from(error));
     let path = resolve(roots, key, named)?;
-    let data = Dataset::open_again(&path, roots.opener(), earlier.map(Job::known_data)).map_err(refusal)?;
+    let data = Dataset::open_again(&path, roots.opener(), earlier.and_then(|job| job.known_at(&path)))
+        .map_err(refusal)?;
     check_bound(roots, key, data.path())?;
     let tokens: u64 = (0..data.source_names().len()).map(|source| data.train_tokens(source)).sum();
     if key == "data.path"

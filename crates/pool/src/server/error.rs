@@ -68,7 +68,7 @@ impl IntoResponse for ApiError {
 
 impl From<trimtab_job::JobError> for ApiError {
     fn from(error: trimtab_job::JobError) -> Self {
-        Self::invalid(error)
+        if error.is_outage() { Self::unavailable(error) } else { Self::invalid(error) }
     }
 }
 

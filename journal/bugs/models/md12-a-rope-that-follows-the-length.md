@@ -1,0 +1,13 @@
+# MD12. The advised engine refused `longrope` and `dynamic` too
+
+**Found by** an independent tester of published models, a model.
+
+**How it showed.** Beyond the original context, the PyTorch engine said that `inv_freq` changes in the forward pass.
+
+**Cause.** transformers keeps the frequencies for the last length in that buffer.
+
+**Fix.** Such a module computes on a copy of itself. Doing so only for long sequences failed, since the trial builds its model with short ones. A first pass to settle the buffer was rejected, since a shorter sequence would change it back.
+
+**Test.** `test_a_rope_that_follows_the_length_trains_beyond_its_first_context`.
+
+**Cost.** The frequencies are computed in each pass.
