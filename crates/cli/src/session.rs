@@ -35,7 +35,7 @@ pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
     let running = match lock.running()? {
         Some(running) => running,
         None => {
-            let mut running = lock.start(Layout::read(&folder)?.for_visit()?)?;
+            let mut running = lock.start(Layout::read_to_start(&folder)?.for_visit()?)?;
             if let Some(missing) = running.ready(list_hosts).await? {
                 tracing::warn!("{}", missing.text);
             }

@@ -35,3 +35,7 @@
 | [N1062](n1062-hard-links-to-a-moved-original.md) | A copy of hard links started once its original had been moved. |
 | [UP5, SU9](up5-su9-the-disks-of-spot-hosts.md) | The disks of a local pool's spot hosts were left unread or forgotten. |
 | [EX17, SU12](ex17-su12-sigterm-to-every-process.md) | SIGTERM to every process of a run saved nothing. |
+| [UP2, TL14](up2-tl14-flags-that-were-dropped.md) | Naming one flag dropped another. |
+| [UP6](up6-a-copy-at-its-originals-port.md) | A copy of a pool took its original's port. |
+| [TL15, TL16](tl15-tl16-an-old-token-and-no-python.md) | The listing had an old token, and the manual confused two flags. |
+| [OP5](op5-a-stop-without-the-supervisor.md) | A stop without a new supervisor saved nothing. |

@@ -53,7 +53,7 @@ impl Command {
 
 async fn up(folder: Folder, flags: &Flags, output: Output) -> Outcome {
     let check = || {
-        let last = Layout::read(&folder)?;
+        let last = Layout::read_to_start(&folder)?;
         last.next(&folder, flags.apply_to(last.remembered())?, Lifetime::UntilDown)
     };
     // Once before the folder is made, and again when no other command can change it.
@@ -72,6 +72,8 @@ async fn up(folder: Folder, flags: &Flags, output: Output) -> Outcome {
         super::client::prepare_archive(place, is_a_new_cluster, output).await?;
     }
     let is_new = running.is_none() || !lock.grow(&layout)?;
+    let replaced =
+        running.as_ref().map(|it| it.layout.clone()).filter(|it| it.lifetime == Lifetime::UntilDown);
     let mut cluster = match running {
         Some(running) if !is_new => running,
         _ => lock.start(layout)?,
@@ -94,8 +96,17 @@ async fn up(folder: Folder, flags: &Flags, output: Output) -> Outcome {
             missing.ready_hosts
         }
         Err(failure) => {
+            let lock = ClusterLock::open(&folder)?;
+            let was_stopped = cluster.was_stopped();
             if is_new {
-                cluster.stop(&ClusterLock::open(&folder)?)?;
+                cluster.stop(&lock)?;
+            }
+            if let Some(layout) = replaced.filter(|_| is_new && !was_stopped) {
+                let mut cluster = lock.start(layout)?;
+                drop(lock);
+                if cluster.ready(list_hosts).await.is_ok() {
+                    output.note("the pool did not start with these flags, and runs with its earlier ones");
+                }
             }
             return Err(failure);
         }

@@ -8,6 +8,7 @@ mod archive_runs;
 mod archive_writers;
 mod bad_input;
 mod budgets;
+mod changed_flags;
 mod cluster;
 mod confirmed_jobs;
 mod etcd;

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use super::backend::sweep;
+use super::backend::{stop_servers, sweep};
 use super::folder::{Folder, create_private};
 use super::home::Home;
 use super::layout::{Layout, Lifetime};
@@ -145,8 +145,12 @@ impl ClusterLock {
 
     /// Ends every process of the cluster, and returns when they are gone.
     pub fn stop(&self) -> Outcome {
-        if let Some(supervisor) = Presence::of(&self.folder.supervisor()) {
-            supervisor_is_here(&supervisor)?;
+        let layout = Layout::read(&self.folder).unwrap_or_default();
+        let supervisor = || Presence::of(&self.folder.supervisor());
+        supervisor().iter().try_for_each(supervisor_is_here)?;
+        // The supervisor may be dead, or of a release that kills the servers.
+        stop_servers(&self.folder, &layout);
+        if let Some(supervisor) = supervisor() {
             signal(supervisor.pid, Signal::TERM);
             signal(supervisor.pid, Signal::CONT);
             let deadline = Instant::now() + SUPERVISOR_STOP_TIMEOUT;
@@ -157,7 +161,6 @@ impl ClusterLock {
                 signal(supervisor.pid, Signal::KILL);
             }
         }
-        let layout = Layout::read(&self.folder).unwrap_or_default();
         // The Slurm jobs that have a copy's name are its original's.
         let is_copy = Home::read(&self.folder).original(&self.folder, &layout.name).is_some();
         sweep(&self.folder, &if is_copy { Layout::default() } else { layout.clone() })?;
@@ -202,6 +205,11 @@ impl Running {
                 self.folder.log_tail("supervisor")
             ))),
         }
+    }
+
+    /// Whether another command has stopped the cluster that this one started.
+    pub fn was_stopped(&mut self) -> bool {
+        self.supervisor.as_mut().and_then(|it| it.try_wait().ok()?).is_some_and(|status| status.success())
     }
 
     /// Returns, with the reason, when the cluster that this command started ends.

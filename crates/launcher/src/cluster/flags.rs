@@ -49,6 +49,9 @@ pub struct Flags {
     /// Serve the API with the cluster's own certificate
     #[arg(long, conflicts_with = "tls_certificate", help_heading = DROPPING)]
     no_tls_certificate: bool,
+    /// Take the API's certificate for one of a public authority
+    #[arg(long, conflicts_with = "tls_ca", help_heading = DROPPING)]
+    no_tls_ca: bool,
 }
 
 impl Flags {
@@ -83,7 +86,9 @@ impl Flags {
         keep(&mut next.hosts_per_step, hosts_per_step, false);
         keep(&mut next.port, port, self.no_port);
         keep(&mut next.api_name, api_name, self.no_api_name);
-        keep(&mut next.tls, tls, self.no_tls_certificate);
+        keep(&mut next.tls.tls_certificate, &tls.tls_certificate, self.no_tls_certificate);
+        keep(&mut next.tls.tls_key, &tls.tls_key, self.no_tls_certificate);
+        keep(&mut next.tls.tls_ca, &tls.tls_ca, self.no_tls_certificate || self.no_tls_ca);
         keep(&mut next.local.python, &local.python, self.no_python);
         keep(&mut next.local.threads, &local.threads, self.no_threads);
         keep(&mut next.local.encryption, &local.encryption, false);

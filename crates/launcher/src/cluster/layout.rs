@@ -226,6 +226,17 @@ impl Layout {
         write_private(&folder.layout(), serde_json::to_vec_pretty(self)?)
     }
 
+    /// The layout that the next start goes on from. A copy must not serve at the address where users expect its original.
+    pub fn read_to_start(folder: &Folder) -> Outcome<Self> {
+        let mut layout = Self::read(folder)?;
+        if Home::read(folder).original(folder, &layout.name).is_some() {
+            for settings in layout.pool_settings.as_deref_mut().into_iter().chain([&mut layout.settings]) {
+                (settings.port, settings.api_name) = (None, None);
+            }
+        }
+        Ok(layout)
+    }
+
     /// The settings that `cluster up` goes on from.
     pub fn remembered(&self) -> &Settings {
         self.pool_settings.as_deref().unwrap_or(&self.settings)
@@ -253,11 +264,11 @@ impl Layout {
         }
         settings.host_disks = settings.host_disks.map(std::path::absolute).transpose().bad_input()?;
         let before = &self.settings;
-        if settings.local.store.is_none() {
-            settings.local.store = Some(self.store());
-            if settings.local.etcd_tls.files().is_none() {
-                settings.local.etcd_tls = before.local.etcd_tls.clone();
-            }
+        let store = settings.local.store.get_or_insert_with(|| self.store());
+        let has_tls =
+            matches!(store, Store::Urls(urls) if urls.iter().any(|url| url.starts_with("https://")));
+        if has_tls && settings.local.etcd_tls.files().is_none() {
+            settings.local.etcd_tls = before.local.etcd_tls.clone();
         }
         settings.host_disks = settings.host_disks.or_else(|| before.host_disks.clone());
         let outside = settings.host_disks.as_ref().map_or(0, |root| disks_in(&root.join(&self.name)));

@@ -53,7 +53,7 @@ pub async fn supervise(folder: Folder, memory_bytes: u64) -> Outcome {
         supervisor.tick();
         tokio::select! {
             _ = stop.recv() => {
-                supervisor.launcher.stop_servers();
+                super::backend::stop_servers(&folder, &supervisor.layout);
                 break;
             }
             _ = reload.recv() => outcome = supervisor.lay_out(),
@@ -69,7 +69,6 @@ struct Supervisor {
     layout: Layout,
     machine: Machine,
     launcher: Launcher,
-    token: String,
     parts: Vec<Part>,
     ports: BTreeMap<String, Reservation>,
     /// Which server `cluster.json` points to.
@@ -110,7 +109,6 @@ impl Supervisor {
         let machine = Machine { program: std::env::current_exe()?, cores, memory_bytes };
         Ok(Self {
             launcher: Launcher::new(folder.clone(), layout.clone(), layout.threads(&machine))?,
-            token: std::fs::read_to_string(folder.token())?.trim().to_owned(),
             folder,
             layout,
             machine,
@@ -196,7 +194,7 @@ impl Supervisor {
             |Part { process, .. }: &Part| process.pid.is_none() && self.layout.is_local(process.role);
         if self.listing_is_stale && !self.parts.iter().any(is_awaited) {
             // On a full disk this is tried again at the next tick.
-            self.listing_is_stale = self.listing().write(&self.folder).is_err();
+            self.listing_is_stale = self.write_listing().is_err();
         }
         if self.ticks.is_multiple_of(TICKS_BETWEEN_LOG_TRIMS) {
             for id in self.parts.iter().map(|part| part.process.id.as_str()).chain(["supervisor"]) {
@@ -262,11 +260,13 @@ impl Supervisor {
         self.server = best;
     }
 
-    fn listing(&self) -> Listing {
+    fn write_listing(&self) -> std::io::Result<()> {
+        // A server that has restarted has read this file again.
+        let token = std::fs::read_to_string(self.folder.token())?.trim().to_owned();
         let urls = self.layout.api_urls();
         let processes =
             self.parts.iter().map(|part| part.process.clone()).filter(|it| it.pid.is_some()).collect();
-        Listing { url: urls[self.server].clone(), urls, token: self.token.clone(), processes }
+        Listing { url: urls[self.server].clone(), urls, token, processes }.write(&self.folder)
     }
 }
 

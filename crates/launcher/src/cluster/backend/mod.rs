@@ -191,18 +191,6 @@ impl Launcher {
         ended
     }
 
-    /// Tells the servers to stop, and waits while the leader has its jobs' finished steps saved.
-    pub fn stop_servers(&self) {
-        let presence = |index| Presence::of(&self.folder.presences().join(Role::Server.id(index)));
-        let servers =
-            Vec::from_iter(self.layout.indices(Role::Server).filter_map(presence).filter(Presence::is_here));
-        servers.iter().for_each(|server| signal(server.pid, Signal::TERM));
-        let deadline = Instant::now() + SAVE_TIMEOUT;
-        while servers.iter().any(|it| exists(it.pid) && !is_frozen(it.pid)) && Instant::now() < deadline {
-            sleep(Duration::from_millis(2));
-        }
-    }
-
     /// Ends every process of the cluster, whoever started it.
     pub fn stop_all(&mut self) -> Outcome {
         // The servers are stopped first, so that they do not treat the stopping hosts as failures.
@@ -251,6 +239,17 @@ async fn ask(command: Command) -> Option<String> {
     let output = command.stdin(Stdio::null()).kill_on_drop(true).output();
     let output = tokio::time::timeout(ASK_TIMEOUT, output).await.ok()?.ok()?;
     String::from_utf8(output.stdout).ok().filter(|_| output.status.success())
+}
+
+/// Tells the servers to stop, and waits while the leader has its jobs' finished steps saved.
+pub fn stop_servers(folder: &Folder, layout: &Layout) {
+    let presence = |index| Presence::of(&folder.presences().join(Role::Server.id(index)));
+    let servers = Vec::from_iter(layout.indices(Role::Server).filter_map(presence).filter(Presence::is_here));
+    servers.iter().for_each(|server| signal(server.pid, Signal::TERM));
+    let deadline = Instant::now() + SAVE_TIMEOUT;
+    while servers.iter().any(|it| exists(it.pid) && !is_frozen(it.pid)) && Instant::now() < deadline {
+        sleep(Duration::from_millis(2));
+    }
 }
 
 /// Ends every process of the folder's cluster, and waits until they are gone. It needs no supervisor.
