@@ -2,10 +2,11 @@
 //!
 //! - Files are made in a hidden folder, synced, and renamed into place. Nothing is ever replaced.
 //! - A writer holds a lock on its hidden folder. What a killed writer left has none, and the next
-//!   writer of the same folder deletes it.
+//!   writer of the same folder deletes it, with any files that it had moved into place before the last.
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::DataError;
 
 /// A younger folder may belong to a writer that is just about to lock it.
 const ABANDONED_AFTER: Duration = Duration::from_secs(2);
+/// In a hidden folder whose files are being moved one by one, this lists the [`identity`] of each, in that order.
+const MOVING: &str = ".moving";
 
 /// A folder being filled. Dropped before [`StagedFolder::finish`], it leaves nothing behind.
 #[derive(Debug)]
@@ -74,10 +77,15 @@ impl StagedFolder {
                 return self.out.parent().map_or(Ok(()), sync);
             }
             names.sort_by_key(|name| name == key_file);
-            names.iter().try_for_each(|name| {
+            let moving = Vec::from_iter(names.iter().filter_map(|name| identity(&self.path().join(name))));
+            fs::write(self.path().join(MOVING), moving.join("\n"))?;
+            sync(&self.path().join(MOVING))?;
+            self.locked.sync_all()?;
+            let moved = names.iter().try_for_each(|name| {
                 fs::rename(self.path().join(name), self.out.join(name))?;
                 sync(&self.out)
-            })
+            });
+            moved.inspect_err(|_| take_back(self.path(), &self.out))
         };
         publish().map_err(DataError::io(&self.out))
     }
@@ -97,13 +105,35 @@ fn occupied(out: &Path) -> DataError {
     DataError::bad_input(out, "is not an empty folder; name a new one to write into")
 }
 
+/// Stays the same when a file is moved, and changes when it is replaced or written.
+fn identity(path: &Path) -> Option<String> {
+    let file = fs::symlink_metadata(path).ok()?;
+    Some(format!("{} {} {}.{}", file.ino(), file.len(), file.mtime(), file.mtime_nsec()))
+}
+
+/// Undoes the moves from `staging` to `out`, unless all of them were made.
+fn take_back(staging: &Path, out: &Path) {
+    let moving = fs::read_to_string(staging.join(MOVING)).unwrap_or_default();
+    let listed_in = |folder| {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries
+            .filter(|entry| identity(&entry.path()).is_some_and(|it| moving.lines().any(|line| line == it)))
+    };
+    if listed_in(staging).next().is_some() {
+        for entry in Vec::from_iter(listed_in(out)) {
+            let _ = fs::rename(entry.path(), staging.join(entry.file_name()));
+        }
+    }
+}
+
 fn delete_abandoned(place: &Path, prefix: &str) {
     for entry in fs::read_dir(place).into_iter().flatten().flatten() {
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
         if entry.file_name().to_string_lossy().starts_with(prefix)
-            && age() > Some(ABANDONED_AFTER)
+            && (age() > Some(ABANDONED_AFTER) || entry.path().join(MOVING).exists())
             && File::open(entry.path()).is_ok_and(|folder| folder.try_lock().is_ok())
         {
+            take_back(&entry.path(), place);
             let _ = fs::remove_dir_all(entry.path());
         }
     }
@@ -114,6 +144,27 @@ mod tests {
     use std::time::SystemTime;
 
     use super::*;
+
+    #[test]
+    fn a_writer_that_died_among_its_moves_can_be_repeated_and_nothing_else_is_removed() {
+        for (moved, is_edited) in [(&["a"][..], false), (&["a"], true), (&["a", "key"], false)] {
+            let top = tempfile::tempdir().unwrap();
+            let (out, dead) = (top.path(), StagedFolder::create(top.path()).unwrap());
+            let moving = ["a", "key"].map(|name| {
+                fs::write(dead.path().join(name), "first").unwrap();
+                identity(&dead.path().join(name)).unwrap()
+            });
+            fs::write(dead.path().join(MOVING), moving.join("\n")).unwrap();
+            moved.iter().for_each(|name| fs::rename(dead.path().join(name), out.join(name)).unwrap());
+            dead.locked.unlock().unwrap();
+            if is_edited {
+                fs::write(out.join("a"), "the user's").unwrap();
+            }
+            let is_kept = is_edited || moved.contains(&"key");
+            assert_eq!(StagedFolder::create(out).is_err(), is_kept);
+            assert!(moved.iter().all(|name| out.join(name).exists() == is_kept));
+        }
+    }
 
     #[test]
     fn what_a_dead_writer_left_is_deleted_and_a_live_one_is_neither_disturbed_nor_replaced() {
