@@ -89,6 +89,9 @@ pub struct Submission {
     /// Why its sweep has cancelled it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub verdict: Option<String>,
+    /// Digests of the request that made this fork, one for each way to name its parent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fork_requests: Vec<String>,
     /// No part of its value.
     #[serde(skip)]
     pub cached_file: CachedFile,
@@ -141,6 +144,7 @@ impl Submission {
             marks: Marks::default(),
             kept_step: None,
             verdict: None,
+            fork_requests: Vec::new(),
             cached_file: CachedFile::default(),
         }
     }

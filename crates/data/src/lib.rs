@@ -39,6 +39,7 @@ pub use encoding::NO_LOSS;
 pub use error::DataError;
 pub use heldout::Heldout;
 pub use manifest::{TOKENIZER_FILE, VOCAB_MAX};
+pub use mixture::ROUNDED_PHASES;
 pub use mounts::within_time;
 pub use packing::PackedSource;
 pub use position::{LeftSource, Position, SourcePosition};

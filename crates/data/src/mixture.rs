@@ -2,7 +2,8 @@
 //!
 //! - Shares are quotas, not probabilities: after any step of a phase, each source is within a few sequences
 //!   of its share, and no count ever goes down.
-//! - A job that carries its quotas begins each phase with what rounding has left of the last, so that this holds across phases.
+//! - A job that carries its quotas begins each phase after the first few with what rounding has left of the last, so that
+//!   this holds across phases. No phase changes the steps before it.
 //! - The counts are a closed form in integers, so a late step costs what an early one does.
 //! - Steps count the skipped batches too.
 
@@ -12,6 +13,9 @@ use crate::{DataConfig, DataError, Dataset};
 
 /// Shares are kept as integers that add up to about this.
 const SHARE_UNITS: f64 = (1u64 << 40) as f64;
+
+/// So many phases round by themselves, which costs a source up to about a sequence in each.
+pub const ROUNDED_PHASES: u8 = 4;
 
 /// A remainder is a fraction of a sequence, with so many bits.
 const REMAINDER_BITS: u32 = 32;
@@ -26,6 +30,8 @@ pub(crate) struct Progress {
     pub drawn: Vec<u64>,
     /// What rounding had left before those, by the source at which a range is halved. Empty unless quotas are carried.
     pub remainders: Vec<u32>,
+    /// The phases before this one, up to [`ROUNDED_PHASES`].
+    pub phases: u8,
 }
 
 /// One draw from a source.
@@ -68,14 +74,14 @@ impl Mixture {
         };
         let drawn = names.iter().map(|name| position.sources.get(*name).map_or(0, |it| it.sequences));
         let schedule = Vec::from_iter(starts.into_iter().map(in_force));
-        let (steps, drawn, mut remainders) =
-            (position.batches_in_phase.into(), drawn.collect(), position.remainders);
-        remainders.resize(if config.carries_quotas == Some(true) { names.len() } else { 0 }, HALF);
-        Ok(Self::new(&schedule, Progress { steps, drawn, remainders }))
+        let (steps, drawn) = (position.batches_in_phase.into(), drawn.collect());
+        let start =
+            Progress { steps, drawn, remainders: position.remainders, phases: position.phases.unwrap_or(0) };
+        Ok(Self::new(&schedule, start, config.carries_quotas == Some(true)))
     }
 
     /// Each phase is its first step, the sources' weights, and the sequences in each of its steps. The first goes on from `start`.
-    fn new(schedule: &[(u64, Vec<f64>, u64)], start: Progress) -> Self {
+    fn new(schedule: &[(u64, Vec<f64>, u64)], start: Progress, carries_quotas: bool) -> Self {
         let mut phases: Vec<Quotas> = Vec::new();
         for &(from_step, ref weights, sequences_per_step) in schedule {
             let total: f64 = weights.iter().sum();
@@ -83,7 +89,10 @@ impl Mixture {
             for (source, weight) in weights.iter().enumerate() {
                 shares_below.push(shares_below[source] + (weight / total * SHARE_UNITS).round() as u64);
             }
-            let before = phases.last().map_or_else(|| start.clone(), |last| last.ended_before(from_step));
+            let mut before = phases.last().map_or_else(|| start.clone(), |last| last.ended_before(from_step));
+            if !carries_quotas {
+                before.remainders.clear();
+            }
             phases.push(Quotas { from_step, before, sequences_per_step, shares_below });
         }
         Self { phases }
@@ -177,7 +186,9 @@ impl Quotas {
 
     /// What a phase that begins at `step` goes on from.
     fn ended_before(&self, step: u64) -> Progress {
-        let mut progress = Progress { steps: 0, ..self.before.clone() };
+        let phases = self.before.phases.saturating_add(1).min(ROUNDED_PHASES);
+        let mut progress = Progress { steps: 0, phases, ..self.before.clone() };
+        progress.remainders.resize(if phases == ROUNDED_PHASES { progress.drawn.len() } else { 0 }, HALF);
         // Only a phase that no job lives to see can saturate.
         let mut ranges =
             vec![(0, progress.drawn.len(), self.steps_before(step).saturating_mul(self.sequences_per_step))];
@@ -208,7 +219,7 @@ mod tests {
     proptest! {
         #[test]
         fn sources_give_their_shares_and_skip_or_repeat_nothing(first in weights(), second in weights(), early in 1..50u64, late in 1..50u64) {
-            let mixture = Mixture::new(&[(1, first.clone(), early), (12, second.clone(), late)], Progress { drawn: vec![0; 7], ..Progress::default() });
+            let mixture = Mixture::new(&[(1, first.clone(), early), (12, second.clone(), late)], Progress { drawn: vec![0; 7], ..Progress::default() }, false);
             let (mut drawn, mut due) = ([0; 7], [0.0; 7]);
             for step in 1..=30 {
                 let (weights, sequences) = if step < 12 { (&first, early) } else { (&second, late) };

@@ -30,6 +30,8 @@ pub struct Position {
     /// What rounding had left over at the start of that phase, if the job carries that. See [`crate::DataConfig::carries_quotas`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub remainders: Vec<u32>,
+    /// How many phases had ended before that one, as far as rounding depends on it.
+    pub phases: Option<u8>,
 }
 
 /// How far one source has been read.
@@ -62,12 +64,13 @@ impl Batches {
         let goes_on = self.data.digest() == fork.data.digest()
             && self.seq_len == fork.seq_len
             && self.mixture.has_quotas_of(batch + 1, &fork.mixture, step + 1);
-        let Progress { steps, drawn, remainders } = self.mixture.progress_before(batch + 1, goes_on);
+        let Progress { steps, drawn, remainders, phases } = self.mixture.progress_before(batch + 1, goes_on);
         let mut position = Position {
             step: step as u32,
             skipped: self.past.skipped + (batch - step),
             batches_in_phase: steps as u32,
             remainders: if self.data.digest() == fork.data.digest() { remainders } else { Vec::new() },
+            phases: (phases > 0 && fork.keys.len() > 1).then_some(phases),
             ..Position::default()
         };
         let own = self.data.manifest().sources.iter().zip(&self.keys).zip(drawn).map(

@@ -267,7 +267,14 @@ fn a_table_in_the_form_of_one_object_is_refused() {
             .to_string();
     let refusal = prepared(&[("a.json", by_column.as_bytes())], None).unwrap_err();
     assert!(refusal.contains("has no text"), "{refusal}");
-    prepared(&[("a.json", by_column.as_bytes()), ("b.py", b"pass\n")], None).unwrap();
+}
+
+#[test]
+fn a_table_of_pandas_beside_a_script_is_refused() {
+    let table = json!({"text": {"0": text()}}).to_string();
+    let beside = |code: String| prepared(&[("a.json", table.as_bytes()), ("b.py", code.as_bytes())], None);
+    assert!(beside("pass\n".into()).unwrap_err().contains("has no text"));
+    beside("pass\n".repeat(100)).unwrap();
 }
 
 #[test]

@@ -3,12 +3,9 @@
 //! Invariant: a job that was saved without `data.packing` does not get that key, and nor do its forks, so they keep their
 //! batches and their fingerprints.
 
-use trimtab_data::{Dataset, Packing};
+use trimtab_data::{Dataset, Packing, ROUNDED_PHASES};
 
 use crate::{Job, JobError, JobSpec};
-
-/// Rounding costs a source up to about a sequence in each phase, so a job with more phases carries its quotas.
-const ROUNDED_PHASES_MAX: usize = 4;
 
 impl JobSpec {
     /// `earlier` is the job that this spec goes on with, if there is one.
@@ -41,7 +38,9 @@ impl JobSpec {
     }
 
     pub(crate) fn has_many_phases(&self) -> bool {
-        self.data.mixture.len().max(1) + self.tokens_per_step.0.len().saturating_sub(1) > ROUNDED_PHASES_MAX
+        let past = self.data.position.as_ref().and_then(|it| it.phases).unwrap_or(0);
+        let own = self.data.mixture.len().max(1) + self.tokens_per_step.0.len().saturating_sub(1);
+        own > ROUNDED_PHASES.saturating_sub(past).into()
     }
 
     /// Whether this job, which trains on `data`, wraps conversations or goes on from one that did.

@@ -24,6 +24,7 @@ const CHANGEABLE: &[&str] = &[
     "model.document_mask",
     "model.end_of_text",
     "data.mixture",
+    "data.carries_quotas",
     "data.skip_steps",
     "spikes",
     "balance",
@@ -184,6 +185,7 @@ impl Job {
             spec.change_data(
                 &old_data,
                 &data,
+                point.step,
                 named.get("data").is_some_and(|it| it.get("mixture").is_some()),
                 made.map(|made| &made.spec),
             )?;

@@ -3,6 +3,7 @@
 //! A fork that changes only the mixture or a constant batch gets phases that lead from step 1 to its parent's place in the data.
 //! Any other gets that place itself, as a [`Position`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trimtab_data::{DataConfig, Dataset, Packing, Phase, Position};
@@ -24,22 +25,25 @@ impl JobSpec {
         let has_new_batch = self.tokens_per_step != parent.tokens_per_step;
         let has_new_mixture = self.data.mixture != parent.data.mixture;
         let has_new_skips = self.data.skip_steps != parent.data.skip_steps;
-        if !(has_new_sequences || has_new_batch || has_new_mixture || has_new_skips) {
+        let has_new_rounding = self.data.carries_quotas != parent.data.carries_quotas;
+        let has_new_phases = has_new_mixture || has_new_batch || has_new_rounding;
+        if !(has_new_sequences || has_new_phases || has_new_skips) {
             return Ok(());
         }
-        let has_new_phases = has_new_mixture || has_new_batch;
-        if has_new_phases && self.has_many_phases() && made.is_none_or(|it| it.data.carries_quotas.is_some())
-        {
-            self.data.carries_quotas.get_or_insert(true);
-        }
-        let rounds_alike = self.data.carries_quotas == parent.data.carries_quotas;
+        let predates_carrying = parent.has_many_phases() && parent.data.carries_quotas.is_none();
+        let may_carry =
+            (has_new_phases || !predates_carrying) && made.is_none_or(|it| it.data.carries_quotas.is_some());
+        let rounds_alike = !(predates_carrying && may_carry || parent.has_many_phases() && has_new_rounding);
         if !has_new_sequences && rounds_alike && self.has_plain_batches() && parent.has_plain_batches() {
             let old_batch = has_new_batch.then(|| parent.batch_layout().sequences as u64);
             self.data.mixture = splice(parent.data.phases(data), self.data.phases(data), step, old_batch);
+            self.settle_rounding(may_carry);
             return Ok(());
         }
 
-        let fork = Renumbering { step, skipped: parent.data.skip_steps.batch_of(step) - step };
+        let skipped_earlier = parent.data.position.as_ref().map_or(0, |position| position.skipped);
+        let fork =
+            Renumbering { step, skipped: parent.data.skip_steps.batch_of(step) - step, skipped_earlier };
         self.data.skip_steps = self.data.skip_steps.after(step);
         let old_mixture =
             if has_new_mixture { parent.data.phases(data) } else { parent.data.mixture.clone() };
@@ -57,7 +61,17 @@ impl JobSpec {
         let (before, after) = (parent.batches(old_data.clone())?, self.batches(data.clone())?);
         let position = before.position_for(&after, step)?;
         self.data.position = made.and_then(|made| made.data.position.clone()).or(Some(position));
+        self.settle_rounding(may_carry);
         Ok(())
+    }
+
+    fn settle_rounding(&mut self, may_carry: bool) {
+        if may_carry && self.has_many_phases() {
+            self.data.carries_quotas.get_or_insert(true);
+        }
+        if self.data.carries_quotas != Some(true) {
+            self.data.position.iter_mut().for_each(|position| position.remainders.clear());
+        }
     }
 
     /// A fork names the steps at which its `parent` reads the batches to skip, beside those that the parent skips itself.
@@ -77,6 +91,7 @@ impl JobSpec {
         &mut self,
         old_data: &Dataset,
         data: &Dataset,
+        step: u64,
         names_mixture: bool,
         made: Option<&Self>,
     ) -> Result<(), JobError> {
@@ -84,8 +99,9 @@ impl JobSpec {
         // An earlier fork may have written the default shares out.
         let sizes =
             DataConfig { mixture: Vec::new(), ..self.data.clone() }.phases(old_data).remove(0).weights;
+        let past = self.data.mixture.iter().skip(1).take_while(|next| next.from_step <= step + 1).count();
         if !names_mixture
-            && self.data.mixture.iter().all(|phase| phase.weights == sizes)
+            && self.data.mixture[past..].iter().all(|phase| phase.weights == sizes)
             && made.is_none_or(|made| made.data.mixture.is_empty())
         {
             self.data.mixture.clear();
@@ -116,11 +132,13 @@ impl JobSpec {
 struct Renumbering {
     step: u64,
     skipped: u64,
+    /// By these, the parent's own phases were renumbered.
+    skipped_earlier: u64,
 }
 
 impl Renumbering {
-    /// The phase that is in force after the fork's step, as the first, and then the later ones. A list that
-    /// extends the parent's, or keeps one of its later phases, counts batches as the parent's does.
+    /// The phase that is in force after the fork's step, as the first, and then the later ones. A list counts
+    /// every batch that was ever skipped, unless it has a later step of the parent's list, and so was made from that.
     fn phases<T: Clone + PartialEq>(
         &self,
         old: &[T],
@@ -147,9 +165,13 @@ impl Renumbering {
             let inherited = split(old, self.skipped).0.filter(|_| !new.is_empty());
             Vec::from_iter(in_force.or(inherited).into_iter().chain(later))
         };
-        let counts_alike = new.starts_with(old) || old.iter().skip(1).any(|phase| new.contains(phase));
+        let starts = |phases: &[T]| BTreeSet::from_iter(phases.iter().map(|it| *from_step(&mut it.clone())));
+        let is_renumbered = starts(old).intersection(&starts(new)).any(|&start| start > 1);
         let as_named = renumbered(0);
-        if counts_alike && made != Some(&as_named) { renumbered(self.skipped) } else { as_named }
+        if made == Some(&as_named) {
+            return as_named;
+        }
+        renumbered(self.skipped + if is_renumbered { 0 } else { self.skipped_earlier })
     }
 }
 

@@ -6,7 +6,7 @@
 use trimtab_model::WORDS_PER_SAMPLE_MIN;
 use trimtab_numerics::{IntegerFactors, Precision};
 
-use crate::{JobError, JobSpec, NumericsConfig};
+use crate::{Change, JobError, JobSpec, NumericsConfig};
 
 const HEAD_SAMPLES: usize = 256;
 /// In a narrower model, packing bytes costs about what their products save.
@@ -106,6 +106,40 @@ impl JobSpec {
             self.numerics = self.numerics.without_cheaper_arithmetic();
             self.numerics.fill_in(&named);
         }
+    }
+
+    /// The changes with which a fork of this job has the keys of `edited`. A fork cannot unset a key of its arithmetic, so
+    /// it names the value that means the same.
+    pub fn settings_for_a_fork(&self, edited: &Self) -> Vec<Change> {
+        let mut changes = self.changes(edited);
+        // Binding gives a fork these keys as it gives them to a new job.
+        changes.retain_mut(|change| match change.key.as_str() {
+            "data.carries_quotas" => {
+                change.new = edited.data.carries_quotas.map(Into::into);
+                change.new.is_some()
+            }
+            "model.end_of_text" => change.new.is_some(),
+            _ => change.suits_a_fork(),
+        });
+        let mut wanted = edited.numerics.clone();
+        wanted.fill_in(&NumericsConfig::plain());
+        wanted.factors = Some(edited.factors());
+        wanted.tiny_gradients.get_or_insert(false);
+        let table = |keys| toml::Table::try_from(keys).expect("the keys are TOML");
+        let (wanted, cheaper) = (table(wanted), table(edited.numerics.without_plain_values()));
+        let names_factors = changes.iter().any(|it| it.key == "numerics.factors");
+        for (name, value) in wanted {
+            let (key, new) = (format!("numerics.{name}"), Some(value));
+            match changes.iter_mut().find(|it| it.key == key) {
+                Some(change) => change.new = new,
+                // Naming the factors takes the parent's cheaper arithmetic away.
+                None if names_factors && cheaper.contains_key(&name) => {
+                    changes.push(Change { key, old: new.clone(), new });
+                }
+                None => {}
+            }
+        }
+        changes
     }
 
     pub(crate) fn check_bytes(&self) -> Result<(), JobError> {

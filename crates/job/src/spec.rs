@@ -140,7 +140,11 @@ impl JobSpec {
     pub fn has_keys_of_protocol_15(&self) -> bool {
         self.data.carries_quotas.is_some()
             || self.model.frozen_in_f32.is_some()
-            || self.data.position.as_ref().is_some_and(|it| !it.left_sources.is_empty())
+            || self
+                .data
+                .position
+                .as_ref()
+                .is_some_and(|it| !it.left_sources.is_empty() || it.phases.is_some())
     }
 
     /// What the factors of matrix products are rounded to.

@@ -216,3 +216,56 @@ fn a_fork_of_an_earlier_release_is_found_by_its_request() {
     made.spec.data.position.as_mut().unwrap().sources.clear();
     assert_eq!(fork_again(&parent, 20, &request, Some(&made)).unwrap(), made);
 }
+
+#[test]
+fn a_fork_for_each_phase_reads_what_one_job_with_all_of_them_does() {
+    let folder = Folder::new();
+    let data = folder.text("data", &[("a", 90_000), ("b", 37_000), ("c", 11_000)]);
+    let phases = Vec::from_iter((0..8).map(|it| (1 + 3 * it, 32 * (5 + it))));
+    let ramp = |phases: &[(u64, u64)]| {
+        let sizes = phases.iter().map(|(step, tokens)| format!("{{from_step={step}, tokens={tokens}}}"));
+        format!("tokens_per_step=[{}]", Vec::from_iter(sizes).join(","))
+    };
+    let straight = Job::bind(spec(&[&ramp(&phases)]), &data).unwrap();
+    for at_first in 1..phases.len() {
+        let mut job = Job::bind(spec(&[&ramp(&phases[..at_first])]), &data).unwrap();
+        let past = phases[at_first].0 - 1;
+        assert!(read(&job, 1..=past) == read(&straight, 1..=past));
+        assert!(read(&fork(&job, past - 1, &[&ramp(&phases)]), past..30) == read(&straight, past..30));
+        for &(step, tokens) in &phases[at_first..] {
+            job = fork(&job, step - 1, &[&format!("tokens_per_step={tokens}")]);
+            assert!(read(&job, step..step + 3) == read(&straight, step..step + 3), "{at_first}, {step}");
+        }
+    }
+}
+
+#[test]
+fn an_edited_mixture_counts_the_batches_that_any_ancestor_has_skipped() {
+    let folder = Folder::new();
+    let data = folder.text("data", &[("a", 90_000), ("b", 90_000)]);
+    let mixture = |step, b| {
+        format!(
+            "data.mixture=[{{from_step=1, weights={{a=1}}}}, {{from_step={step}, weights={{a=1, b={b}}}}}]"
+        )
+    };
+    for (old, new) in [(50, 50), (70, 70), (70, 80)] {
+        let first = Job::bind(spec(&[&mixture(old, 1)]), &data).unwrap();
+        let straight = Job::bind(spec(&[&mixture(new, 3), "data.skip_steps=[[5, 45]]"]), &data).unwrap();
+        let once = fork(&first, 4, &["data.skip_steps=[[5, 45]]"]);
+        let twice = fork(&fork(&first, 4, &["data.skip_steps=[[5, 44]]"]), 9, &["data.skip_steps=[10]"]);
+        for parent in [once, twice] {
+            let edited = fork(&parent, 20, &[&mixture(new, 3)]);
+            assert_eq!(count(&edited, 21..60, 1), count(&straight, 21..60, 1), "{old}, {new}");
+        }
+    }
+}
+
+#[test]
+fn the_default_mixture_follows_the_data_after_a_fork_that_went_back_to_it() {
+    let folder = Folder::new();
+    let data = folder.text("data", &[("a", 90_000), ("b", 10_000)]);
+    let first = Job::bind(spec(&["data.mixture=[{from_step=1, weights={a=1}}]"]), &data).unwrap();
+    let grown = folder.text("grown", &[("a", 90_000), ("b", 270_000)]);
+    let third = fork(&fork(&first, 5, &["data.mixture=[]"]), 9, &[&key("data.path", &grown)]);
+    assert_eq!(count(&third, 10..20, 1), 120);
+}

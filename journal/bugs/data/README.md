@@ -60,3 +60,9 @@
 | [RN24](rn24-an-index-outside-the-cache.md) | A chat job could not restart from a full cache. |
 | [CL7](cl7-an-outage-as-bad-input.md) | An outage of S3 made a job with `init.path` bad input. |
 | [CT13, CT16](ct13-ct16-more-that-from-lost.md) | `--from` still lost a BOS token, and kept a replaced template for tools. |
+| [RN19](rn19-killed-among-the-moves.md) | A writer that was killed in an existing folder could not be repeated. |
+| [RN15, CT11](rn15-ct11-the-fork-that-run-prints.md) | The fork that `run` printed could not be used. |
+| [RN21, SU13](rn21-su13-a-repeated-fork-without-its-parent.md) | A repeated fork needed its parent and that job's data. |
+| [CT1, CT2](ct1-ct2-a-later-phase-changed-earlier-steps.md) | A fifth phase changed the steps before it. |
+| [CT3, CT4, CT5](ct3-ct4-ct5-phases-of-later-forks.md) | Later forks still misread their phases. |
+| [CT12](ct12-a-pandas-table-beside-a-script.md) | A table of pandas beside a script was trained as raw JSON. |

@@ -132,7 +132,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let folder = Folder::at(&args.dir.unwrap_or_else(|| default_folder(&job.spec.name)))?;
     let check = || {
         check_same_job(&folder, &job)?;
-        let last = Layout::read(&folder)?;
+        let last = Layout::read_to_start(&folder)?;
         let mut settings =
             last.remembered().for_run(job.spec.hosts.unwrap_or(DEFAULT_HOSTS), args.cluster.clone());
         let Settings { data_roots, .. } = &mut settings;
@@ -242,7 +242,7 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
     let Some(Recorded { job: saved, numerics }) = recorded(folder) else { return Ok(()) };
     let (dir, changes, numerics) =
         (folder.path().display(), saved.spec.changes(&job.spec), numerics.unwrap_or(1));
-    let fork = fork_command(folder, &saved.spec, &changes);
+    let fork = fork_command(folder, &saved.spec, &job.spec);
     if numerics != NUMERICS_VERSION {
         return Err(Failure::bad_input(format!(
             "{dir} was saved with arithmetic version {numerics} and this trimtab has {NUMERICS_VERSION}, which gives \
@@ -260,8 +260,12 @@ fn check_same_job(folder: &Folder, job: &Job) -> Outcome {
         return Err(Failure::bad_input(problem));
     }
     // A fork adds to its parent's skips, and a job file replaces them.
-    let is_beyond_a_fork =
-        |it: &&Change| !it.suits_a_fork() || it.key == "data.skip_steps" && it.old.is_some();
+    let is_beyond_a_fork = |it: &&Change| match it.key.as_str() {
+        "data.skip_steps" => it.old.is_some(),
+        // It goes with the kind of data.
+        "data.packing" => saved.data_digest == job.data_digest,
+        _ => !it.suits_a_fork(),
+    };
     let problem = match (changes.iter().find(is_beyond_a_fork), changes.first()) {
         (Some(change), _) => format!("{change}. {remedy}"),
         (None, Some(change)) if saved.data_digest == job.data_digest => {
@@ -284,8 +288,8 @@ fn changed_file(saved: &Job, job: &Job) -> Option<String> {
     old.keys().chain(new.keys()).find(|&path| old.get(path) != new.get(path)).cloned()
 }
 
-/// The command that forks the folder's job with those of `changes` that a fork can make.
-fn fork_command(folder: &Folder, saved: &JobSpec, changes: &[Change]) -> String {
+/// The command that forks the folder's job with those changes in `edited` that a fork can make.
+fn fork_command(folder: &Folder, saved: &JobSpec, edited: &JobSpec) -> String {
     let set = |Change { key, new, .. }: &Change| {
         let value = match new {
             Some(toml::Value::String(word)) => word.clone(),
@@ -296,9 +300,7 @@ fn fork_command(folder: &Folder, saved: &JobSpec, changes: &[Change]) -> String 
         };
         format!(" --set {}", for_shell(&format!("{key}={value}")))
     };
-    // That token goes with the document mask.
-    let is_to_set = |it: &&Change| it.suits_a_fork() && (it.key != "model.end_of_text" || it.new.is_some());
-    let sets: String = changes.iter().filter(is_to_set).map(set).collect();
+    let sets: String = saved.settings_for_a_fork(edited).iter().map(set).collect();
     format!(
         "trimtab fork {} --dir {}{sets}",
         for_shell(&saved.name),

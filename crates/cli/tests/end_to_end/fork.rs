@@ -172,6 +172,45 @@ fn a_fork_is_submitted_again_with_its_data_elsewhere_after_its_parent_is_deleted
 }
 
 #[test]
+fn a_forks_own_command_needs_neither_its_parent_nor_that_jobs_data() {
+    for id in ["", "--id child"] {
+        let workspace = Workspace::new();
+        workspace.run("run job.toml --dir run --hosts 2 --set steps=2");
+        let vocab = trimtab_data::Dataset::open(workspace.path("data")).unwrap().vocab();
+        trimtab_data::write_synthetic(&workspace.path("other"), vocab, &[("c", 60_000)]).unwrap();
+        let fork = format!(
+            "fork small --dir run {id} --set data.path=other --set tokens_per_step=512 --set data.skip_steps=[[3,3]] --set steps=5"
+        );
+        let first = digests(&workspace.run(&fork));
+        fs::remove_dir_all(workspace.path("data")).unwrap();
+        assert_eq!(digests(&workspace.run(&fork)), first);
+        workspace.run("delete small --dir run");
+        assert_eq!(digests(&workspace.run(&fork)), first);
+        for (old, new) in [(" --set steps=5", ""), ("small", "smal"), ("--dir", "--step 1 --dir")] {
+            let refused = workspace.try_run(&fork.replace(old, new));
+            assert!(refused.status == Some(2) && refused.stderr.contains("no job"), "{refused:?}");
+        }
+    }
+}
+
+#[test]
+fn the_suggested_fork_has_the_arithmetic_of_the_edited_job_file() {
+    let workspace = Workspace::new();
+    let run = "run job.toml --hosts 1 --set steps=1 --set model.hidden=256 --set model.vocab=4096";
+    let numerics = |job: &str| {
+        let status = workspace.run(&format!("status {job}")).remove(0);
+        trimtab_job::JobSpec::parse_saved(status["job_file"].as_str().unwrap()).unwrap().numerics
+    };
+    workspace.run(&format!("{run} --dir run"));
+    for (id, edit) in [("a", "exchange.precision=f32"), ("b", "numerics.factors=int16")] {
+        let fork = suggested_fork(&workspace, &format!("{run} --dir run --set {edit}"));
+        workspace.run(&format!("{fork} --id {id}"));
+        workspace.run(&format!("{run} --dir {id} --set {edit}"));
+        assert_eq!(numerics(&format!("{id} --dir run")), numerics(&format!("small --dir {id}")));
+    }
+}
+
+#[test]
 fn a_forks_own_command_finds_it_after_the_parent_has_trained_on() {
     let workspace = Workspace::new();
     let train_past = |step: u64| {

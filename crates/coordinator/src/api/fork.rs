@@ -56,6 +56,8 @@ pub struct Fork {
     pub parent: Arc<Job>,
     /// Whether it is made even if it would lack some history for good.
     pub skips_damaged: bool,
+    /// Its [`Submission::fork_requests`].
+    pub requests: Vec<String>,
     /// `None` if an earlier request has made the fork.
     step: Option<SavedStep>,
 }
@@ -82,6 +84,7 @@ impl Leader {
                 point,
                 parent: saved.job().clone(),
                 skips_damaged: false,
+                requests: Vec::new(),
                 step: Some(saved),
             });
         }
@@ -93,12 +96,20 @@ impl Leader {
                 point,
                 parent: parents.job(parent)?.submission.job,
                 skips_damaged: false,
+                requests: Vec::new(),
                 step: None,
             }),
             None => {
                 Err(LeaderError::Conflict(format!("the id {id} belongs to another job; fork under a new id")))
             }
         }
+    }
+
+    /// Begins a fork that has been `made` again, without its parent. The fork stands in for that job.
+    pub fn repeat_fork(&self, made: &JobView) -> Option<Fork> {
+        let (leader, id, parent) = (self.clone(), made.id.clone(), made.submission.job.clone());
+        let point = parent.spec.fork.clone()?;
+        Some(Fork { leader, id, point, parent, skips_damaged: false, requests: Vec::new(), step: None })
     }
 
     /// Fails if the register has no room for one more fork of this user.
@@ -123,7 +134,7 @@ impl Fork {
     /// Adds `job`, which [`Job::fork`] has made from this fork's `parent` and `point`.
     pub async fn finish(self, user: &str, job: Job) -> Result<JobView, LeaderError> {
         assert_eq!(job.spec.fork.as_ref(), Some(&self.point));
-        let Self { leader, id, point, step, skips_damaged, .. } = self;
+        let Self { leader, id, point, step, skips_damaged, requests, .. } = self;
         let Some(saved) = step else {
             check_present(&leader, &id, &point).await?;
             return leader.submit(&id, user, job).await;
@@ -150,6 +161,7 @@ impl Fork {
         let mut submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
         submission.kept_step = saved.is_kept().then_some(point.step);
         submission.marks = marks;
+        submission.fork_requests = requests;
         manifest.submission = submission.for_first_manifests();
         let file = manifest.to_file(id.clone(), 0);
         leader.import_file(&file, copies).await?;

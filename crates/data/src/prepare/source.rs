@@ -193,13 +193,15 @@ fn choose(
     let other_tables = weight(of_kind(|it| matches!(it, Contents::OtherTable(_))));
     let objects = weight(of_kind(|it| matches!(it, Contents::Object(_))));
     let text = weight(of_kind(|it| matches!(it, Contents::Text)));
-    // Without a field to look for, a folder of JSON objects is one of documents. But an object by itself, or a large one
-    // without other files beside it, is a table in another form, as pandas writes one.
+    // Without a field to look for, a folder of JSON objects is one of documents. But an object that is nearly all of the
+    // source, or a large one where objects are most of it, is a table in another form, as pandas writes one.
     let lone = Vec::from_iter(
         of_kind(|it| matches!(it, Contents::Object(_)))
-            .filter(|it| text == 0 && !has_binary && !has_side_name(it)),
+            .filter(|it| (text == 0 || objects > text) && !has_binary && !has_side_name(it)),
     );
-    let are_tables = has_field || lone.len() == 1 || lone.iter().any(|file| file.bytes > SIDE_FILE_BYTES_MAX);
+    let are_tables = has_field
+        || (lone.len() == 1 && text <= objects / 10)
+        || lone.iter().any(|file| file.bytes > SIDE_FILE_BYTES_MAX);
     let (other_tables, text) =
         if are_tables { (other_tables + objects, text) } else { (other_tables, text + objects) };
     let is_of_records = records + other_tables > text;

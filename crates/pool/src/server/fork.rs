@@ -9,6 +9,7 @@ use axum::response::Response;
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{HostState, JobView, Leader};
+use trimtab_job::Job;
 
 use super::Server;
 use super::admission::{check_fits, check_may_submit, open_checked};
@@ -18,7 +19,7 @@ use super::error::{ApiError, Body, Path, Query};
 use super::jobs::{check_may_claim, check_quota};
 use super::lookup::{find_own, for_step, uid_to_add};
 use super::users::authenticate;
-use crate::api::{FORK_NEEDS_HOSTS, ForkRequest, JobStatus, Role, Ticket, User};
+use crate::api::{FORK_NEEDS_HOSTS, ForkRequest, ID_PREFIX, JobStatus, Role, Ticket, User};
 
 /// Leaves room for the suffix within the limit on a job's name.
 const NAME_STEM_BYTES_MAX: usize = 52;
@@ -41,12 +42,32 @@ pub(super) async fn fork(
 ) -> Result<Response, ApiError> {
     let leader = server.leader_for(&caller, &headers)?;
     let step = request.as_ref().ok().and_then(|Body(request, _)| request.step);
-    let parent = find_own(&for_step(&leader, &job, step), &caller, &job)?;
+    let made = request.as_ref().ok().and_then(|Body(request, _)| made_by(&leader, &caller, &job, request));
+    let parent = match (find_own(&for_step(&leader, &job, step), &caller, &job), &made) {
+        (Ok(parent), _) => parent,
+        (Err(_), Some(made)) => made.clone(),
+        (Err(refusal), None) => return Err(refusal),
+    };
     check_may_submit(&server, &caller)?;
     let Body(request, _turn) = request?;
     let what = format!("fork {} {}", parent.id, blake3::hash(format!("{request:?}").as_bytes()));
-    let work = queue(server.clone(), leader, caller.clone(), headers, parent, request);
+    let work = queue(server.clone(), leader, caller.clone(), headers, parent, made, request);
     server.respond_with_job(server.poll_long_task(&caller, what, ticket, work).await?)
+}
+
+fn request_digest(parent: &str, set: &[String]) -> String {
+    let request = serde_json::json!([parent.strip_prefix(ID_PREFIX).unwrap_or(parent), set]);
+    format!("{:.16}", blake3::hash(request.to_string().as_bytes()).to_hex())
+}
+
+/// The fork that this very request has made already. It needs neither its `parent` nor that job's data any more.
+fn made_by(leader: &Leader, caller: &User, parent: &str, request: &ForkRequest) -> Option<JobView> {
+    let made = leader.job(&leader.uid_of(request.id.as_deref()?).ok()?).ok()?;
+    let step = made.submission.job.spec.fork.as_ref()?.step;
+    let is_same = made.submission.user == caller.user
+        && request.step.is_none_or(|wanted| wanted == step)
+        && made.submission.fork_requests.contains(&request_digest(parent, &request.set));
+    is_same.then_some(made)
 }
 
 async fn queue(
@@ -55,13 +76,20 @@ async fn queue(
     caller: User,
     headers: HeaderMap,
     parent: JobView,
+    repeated: Option<JobView>,
     ForkRequest { id, step, mut set, skip_damaged }: ForkRequest,
 ) -> Result<JobStatus, ApiError> {
     let id = uid_to_add(&leader, id.as_deref())?;
     check_quota(&leader, &caller, &id)?;
     check_may_claim(&leader, &caller, &id)?;
     let id = leader.unspent_uid(&id)?;
-    let mut fork = leader.begin_fork(&parent.id, step, &id).await?;
+    let orphan = repeated.as_ref().filter(|made| made.id == parent.id);
+    let mut fork = match orphan.and_then(|made| leader.repeat_fork(made)) {
+        Some(fork) => fork,
+        None => leader.begin_fork(&parent.id, step, &id).await?,
+    };
+    fork.requests =
+        [parent.shown_id.as_str(), &fork.parent.spec.name].map(|word| request_digest(word, &set)).into();
     fork.skips_damaged = skip_damaged;
     let name = default_name(&server.fork_names, &leader, &parent, &id);
     set.insert(0, format!("name=\"{name}\""));
@@ -69,9 +97,12 @@ async fn queue(
     let made = leader.job(&id).ok().map(|view| view.submission.job);
     // On another thread, so that a fork whose data hangs can still be abandoned, and let go of its parent.
     let derive = async move {
-        parent_job.fork_again(point, &set, made.as_deref(), |key, path| {
-            open_checked(&roots, key, path, Some(&parent_job), &[])
-        })
+        let from = |parent: &Job| {
+            parent.fork_again(point.clone(), &set, made.as_deref(), |key, path| {
+                open_checked(&roots, key, path, Some(parent), &[])
+            })
+        };
+        from(&parent_job).or_else(|refusal| repeated.map_or(Err(refusal), |made| from(&made.submission.job)))
     };
     let mut job = server.budgets.run(&caller, Work::Admission, derive).await?;
     check_all_bound(&server.data_roots, &job, Some(&fork.parent))?;

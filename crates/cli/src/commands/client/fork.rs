@@ -4,7 +4,7 @@
 //! the cluster, trains the fork and stops the cluster, and the same command resumes it after an interruption.
 
 use trimtab_launcher::cluster::{ClusterLock, Folder, Layout, Lifetime, Role, Running};
-use trimtab_launcher::failure::Outcome;
+use trimtab_launcher::failure::{Failure, Outcome};
 use trimtab_pool::api::{FORK_NEEDS_HOSTS, ForkRequest, JobState, JobStatus, QueueEntry, by_id};
 use trimtab_pool::{Client, ClientError};
 
@@ -43,12 +43,15 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Outcome {
     let pool = Pool { dir: args.parent.dir()? };
     let mut session = session::connect(pool.dir.as_deref()).await?;
-    let parent = args.parent.find_step(&session.client, args.step).await?;
+    let parent = args.parent.find_step(&session.client, args.step).await;
+    if parent.as_ref().is_err_and(|failure| !matches!(failure, Failure::BadInput(_))) {
+        return parent.map(drop);
+    }
     let folder = pool.dir.as_deref().map(Folder::at).transpose()?;
     let run_folder = folder.filter(|folder| session.stopped && folder.job().exists());
 
-    let repeatable_id = |step: u64| {
-        let request = format!("{} {step} {:?}", parent.id, args.sets);
+    let repeatable_id = |parent: &str, step: u64| {
+        let request = format!("{parent} {step} {:?}", args.sets);
         format!("fork-{:.10}", blake3::hash(request.as_bytes()).to_hex())
     };
     let set = Vec::from_iter(
@@ -60,20 +63,41 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let make = async |client: &Client| {
         let request =
             |id| ForkRequest { id, step: args.step, set: set.clone(), skip_damaged: args.skip_damaged };
+        // The forks that this command has made in a run's folder, the newest first.
+        let made = async || {
+            let own = |entry| match entry {
+                QueueEntry::Confirmed(job) => {
+                    let point = job.parent.clone()?;
+                    job.id.starts_with(&repeatable_id(&point.id, point.step)).then_some((job, point))
+                }
+                _ => None,
+            };
+            client.queue().await.map(|queue| queue.into_iter().rev().filter_map(own))
+        };
+        let Ok(parent) = &parent else {
+            // A fork outlives its parent, and the server knows which request has made it.
+            let ids = match &args.id {
+                Some(id) => vec![id.clone()],
+                None if run_folder.is_some() => made().await?.map(|(job, _)| job.id).collect(),
+                None => Vec::new(),
+            };
+            for id in ids {
+                match client.fork(&args.parent.job, request(Some(id))).await {
+                    Err(ClientError::Refused { status: 404, .. }) => {}
+                    answer => return answer.map(Some),
+                }
+            }
+            return Ok(None);
+        };
         let fork_as = async |id| client.fork(&parent.id, request(id)).await;
         if args.id.is_some() || run_folder.is_none() {
-            return fork_as(args.id.clone()).await;
+            return fork_as(args.id.clone()).await.map(Some);
         }
         // The parent may have trained on since this command made its fork.
-        let unfinished = |entry: &QueueEntry| match entry {
-            QueueEntry::Confirmed(job) if !job.state.has_ended() => {
-                job.parent.as_ref().map(|it| it.step).filter(|&step| job.id.starts_with(&repeatable_id(step)))
-            }
-            _ => None,
-        };
-        let step = args.step.or(client.queue().await?.iter().rev().find_map(unfinished));
-        let first = repeatable_id(step.unwrap_or(parent.step));
-        past_deleted_ids(client, &first, async |id| fork_as(Some(id)).await).await
+        let unfinished = made().await?.find(|(job, point)| !job.state.has_ended() && point.id == parent.id);
+        let step = args.step.or(unfinished.map(|(_, point)| point.step));
+        let first = repeatable_id(&parent.id, step.unwrap_or(parent.step));
+        past_deleted_ids(client, &first, async |id| fork_as(Some(id)).await).await.map(Some)
     };
     let mut answer = make(&session.client).await;
     if let (Some(folder), Some(hosts)) = (&run_folder, answer.as_ref().err().and_then(hosts_needed))
@@ -83,7 +107,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         session = session::connect(pool.dir.as_deref()).await?;
         answer = make(&session.client).await;
     }
-    let fork = answer?;
+    let Some(fork) = answer? else { return parent.map(drop) };
     let Some(folder) = run_folder.filter(|_| !args.no_wait) else {
         return show_queued(session, &pool, &fork, args.no_wait, output).await;
     };
