@@ -32,6 +32,10 @@ def keys_of(job):
 def test_an_empty_lora_section_trains_adapters(cluster):
     cluster.submit(job_with()).wait().export("base")
     assert "lora" in keys_of(cluster.submit(job_with(model={"seq_len": 16}, init={"path": "base"}, lora={})))
+    whole = job_with(model={"seq_len": 16}, init={"path": "base"})
+    cluster.submit(whole, id="whole")
+    with pytest.raises(trimtab.BadInput, match="another job"):
+        cluster.submit(whole | {"lora": {}}, id="whole")
 
 
 def test_a_fork_is_rid_of_its_sets_and_its_skipping_by_empty_tables_and_of_nothing_else(cluster):

@@ -18,7 +18,7 @@ def file_and_overrides(
 ) -> tuple[Path, list[str]]:
     """A file and `KEY=VALUE` settings that together say what `job` and `overrides` do.
 
-    Without `keeps_tables` they are those of b61307be, which left out an empty table and split a key at its dots.
+    Without `keeps_tables` they are those of b61307be, which dropped empty tables in `model.args` and split its keys at dots.
     """
     later = list(settings(overrides or {}, "", keeps_tables))
     if isinstance(job, Mapping):
@@ -36,7 +36,7 @@ def settings(keys: Mapping[str, Any], prefix: str = "", keeps_tables: bool = Tru
             if keeps_tables and is_whole and f"{prefix}{key}".startswith("model.args."):
                 leaves = [f"{prefix}{key}={_toml(value)}"]
             # These mean something with no keys. Another empty section leaves everything as it is.
-            elif keeps_tables and f"{prefix}{key}" in (
+            elif f"{prefix}{key}" in (
                 "lora",
                 *(() if value else ("sweep", "spikes", "eval.sets", "model.args")),
             ):

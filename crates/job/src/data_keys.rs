@@ -43,6 +43,13 @@ impl JobSpec {
         own > ROUNDED_PHASES.saturating_sub(past).into()
     }
 
+    /// Keeps the default from changing the batches of a job that has been bound, if it is bound again as a new one.
+    pub(crate) fn pin_rounding(&mut self) {
+        if self.has_many_phases() {
+            self.data.carries_quotas.get_or_insert(false);
+        }
+    }
+
     /// Whether this job, which trains on `data`, wraps conversations or goes on from one that did.
     pub(crate) fn wraps(&self, data: &Dataset) -> bool {
         self.data.packing.map_or(data.has_loss_mask(), |packing| packing == Packing::Wrapped)
@@ -98,6 +105,7 @@ impl JobSpec {
         let mut spec = self.clone();
         (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
         spec.eval.digests.clear();
+        spec.pin_rounding();
         spec.to_toml()
     }
 

@@ -132,6 +132,18 @@ impl Job {
         self.fork_again(point, overrides, None, |_, path| open_data(path))
     }
 
+    /// This fork, for the very `overrides` that have made it. Fails if a `data.path` among them now leads to other data.
+    pub fn repeat_fork<E: From<JobError>>(
+        &self,
+        overrides: &[String],
+        open_data: impl Fn(&std::path::Path) -> Result<Dataset, E>,
+    ) -> Result<Self, E> {
+        if let Some(path) = parse_table("", overrides)?.get("data").and_then(|it| it.get("path")?.as_str()) {
+            self.check_data(&open_data(path.as_ref())?)?;
+        }
+        Ok(self.clone())
+    }
+
     /// Like [`Job::fork`], for a request that may have `made` its fork already, perhaps in an earlier version.
     /// `open_data` is also given the key that names the path.
     pub fn fork_again<E: From<JobError>>(

@@ -111,9 +111,7 @@ impl Job {
         if spec.freezes_weights() && spec.init.is_some() {
             spec.model.frozen_in_f32.get_or_insert_default();
         }
-        if spec.has_many_phases() {
-            spec.data.carries_quotas.get_or_insert(false);
-        }
+        spec.pin_rounding();
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(false);
         }

@@ -178,16 +178,19 @@ fn many_short_phases_starve_no_source_and_a_saved_job_keeps_its_batches() {
         |step| format!("{{from_step={step}, weights={{a=30, b={}, c={}}}}}", 970 - 4 * step, 4 * step);
     let mixture = format!("data.mixture=[{}]", Vec::from_iter((1..=200).map(phase)).join(","));
     let job = Job::bind(spec(&[&mixture]), &data).unwrap();
-    assert_eq!(count(&job, 1..=200, 0), 96);
+    // Each phase owes it 0.48 sequences, which the first three round away.
+    assert_eq!(count(&job, 1..=200, 0), 95);
     assert!(read(&fork(&job, 50, &["data.skip_steps=[51]"]), 51..100) == read(&job, 52..101));
     let plain = Job::bind(spec(&[]), &data).unwrap();
-    assert_eq!(count(&fork(&plain, 100, &[&mixture]), 101..=200, 0), 48);
+    assert_eq!(count(&fork(&plain, 100, &[&mixture]), 101..=200, 0), 47);
 
     let mut saved = job.clone();
     saved.spec.data.carries_quotas = None;
     assert_eq!(count(&saved, 1..=200, 0), 0);
     assert_eq!(Job::bind_again(spec(&[&mixture]), &data, Some(&saved)).unwrap(), saved);
     assert_eq!(Job::bind(saved.spec_to_submit(), &data).unwrap().fingerprint(), saved.fingerprint());
+    let reported = JobSpec::parse(&saved.spec.to_report(), &[]).unwrap();
+    assert_eq!(Job::bind(reported, &data).unwrap().fingerprint(), saved.fingerprint());
     assert!(job.as_earlier_versions_bound_it(None).contains(&saved));
     assert!(read(&fork(&saved, 50, &["data.skip_steps=[51]"]), 51..60) == read(&saved, 52..61));
 }

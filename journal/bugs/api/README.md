@@ -65,3 +65,4 @@
 | [OR12](or12-a-deletion-that-got-503.md) | A deletion that got 503 hid the job and removed its files. |
 | [CL11](cl11-a-deletion-of-nothing.md) | `delete --force` of an unknown id succeeded if one reply was lost. |
 | [E27](e27-strangers-held-every-connection.md) | A stranger could use up a server's connections. |
+| [CT14](ct14-an-empty-lora-under-a-used-id.md) | Python answered a job with adapters with one that trained all weights. |

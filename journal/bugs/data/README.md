@@ -66,3 +66,4 @@
 | [CT1, CT2](ct1-ct2-a-later-phase-changed-earlier-steps.md) | A fifth phase changed the steps before it. |
 | [CT3, CT4, CT5](ct3-ct4-ct5-phases-of-later-forks.md) | Later forks still misread their phases. |
 | [CT12](ct12-a-pandas-table-beside-a-script.md) | A table of pandas beside a script was trained as raw JSON. |
+| [CT10](ct10-the-report-of-a-job-with-many-phases.md) | `Batches` of an older job's report gave other tokens. |

@@ -6,7 +6,7 @@
 
 **Cause.** A repeated request was checked by deriving the fork from its parent again.
 
-**Fix.** A fork keeps a digest of the request that made it. For that very request the fork stands in for its parent, so its own data is still checked.
+**Fix.** A fork keeps a digest of the request that made it. For that very request only the data that it names is checked. Deriving the fork from itself failed, since skips add up.
 
 **Test.** `a_forks_own_command_needs_neither_its_parent_nor_that_jobs_data`.
 

@@ -80,8 +80,8 @@ fn a_pool_without_its_supervisor_saves_finished_steps_when_it_is_stopped() {
     assert!(workspace.saved_step("small") >= computing - 1);
 }
 
-#[test]
-fn naming_the_store_again_keeps_its_certificates() {
+#[tokio::test]
+async fn naming_the_store_again_keeps_its_certificates() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir issuer --hosts 1");
     workspace.run("cluster down --dir issuer");

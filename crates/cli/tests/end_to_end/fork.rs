@@ -199,7 +199,10 @@ fn the_suggested_fork_has_the_arithmetic_of_the_edited_job_file() {
     let run = "run job.toml --hosts 1 --set steps=1 --set model.hidden=256 --set model.vocab=4096";
     let numerics = |job: &str| {
         let status = workspace.run(&format!("status {job}")).remove(0);
-        trimtab_job::JobSpec::parse_saved(status["job_file"].as_str().unwrap()).unwrap().numerics
+        trimtab_job::JobSpec::parse_saved(status["job_file"].as_str().unwrap())
+            .unwrap()
+            .result_keys()
+            .numerics
     };
     workspace.run(&format!("{run} --dir run"));
     for (id, edit) in [("a", "exchange.precision=f32"), ("b", "numerics.factors=int16")] {

@@ -148,8 +148,11 @@ impl ClusterLock {
         let layout = Layout::read(&self.folder).unwrap_or_default();
         let supervisor = || Presence::of(&self.folder.supervisor());
         supervisor().iter().try_for_each(supervisor_is_here)?;
-        // The supervisor may be dead, or of a release that kills the servers.
-        stop_servers(&self.folder, &layout);
+        // The supervisor of an earlier release would kill the servers before they have saved anything.
+        let program_of = |pid: u32| fs::read_link(format!("/proc/{pid}/exe")).ok();
+        if supervisor().is_none_or(|it| program_of(it.pid) != program_of(std::process::id())) {
+            stop_servers(&self.folder, &layout);
+        }
         if let Some(supervisor) = supervisor() {
             signal(supervisor.pid, Signal::TERM);
             signal(supervisor.pid, Signal::CONT);

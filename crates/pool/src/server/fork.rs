@@ -9,7 +9,6 @@ use axum::response::Response;
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{HostState, JobView, Leader};
-use trimtab_job::Job;
 
 use super::Server;
 use super::admission::{check_fits, check_may_submit, open_checked};
@@ -97,12 +96,14 @@ async fn queue(
     let made = leader.job(&id).ok().map(|view| view.submission.job);
     // On another thread, so that a fork whose data hangs can still be abandoned, and let go of its parent.
     let derive = async move {
-        let from = |parent: &Job| {
-            parent.fork_again(point.clone(), &set, made.as_deref(), |key, path| {
-                open_checked(&roots, key, path, Some(parent), &[])
-            })
-        };
-        from(&parent_job).or_else(|refusal| repeated.map_or(Err(refusal), |made| from(&made.submission.job)))
+        match repeated.map(|view| view.submission.job) {
+            Some(fork) => {
+                fork.repeat_fork(&set, |path| open_checked(&roots, "data.path", path, Some(&fork), &[]))
+            }
+            None => parent_job.fork_again(point, &set, made.as_deref(), |key, path| {
+                open_checked(&roots, key, path, Some(&parent_job), &[])
+            }),
+        }
     };
     let mut job = server.budgets.run(&caller, Work::Admission, derive).await?;
     check_all_bound(&server.data_roots, &job, Some(&fork.parent))?;
