@@ -53,11 +53,11 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
     if is_records {
         return Ok(Contents::Records);
     }
+    let mut records = records::read(file, field, &|_| ()).map(if_readable);
+    let Some(Err(error)) = records.next().transpose()? else { return Ok(Contents::Table) };
     if matches!(file.format, Format::Table(delimiter) if names_the_field(first_line, delimiter, field)) {
         return Ok(Contents::Table);
     }
-    let mut records = records::read(file, field, &|_| ()).map(if_readable);
-    let Some(Err(error)) = records.next().transpose()? else { return Ok(Contents::Table) };
     Ok(match suffix.as_str() {
         "json" if records.next().transpose()?.is_none() => Contents::Object(error),
         "json" | "csv" | "tsv" => Contents::OtherTable(error),
