@@ -72,7 +72,7 @@ def test_a_lost_job_of_an_earlier_version_goes_on_once_it_is_submitted_again(ver
         body = {"id": "old", "job_file": re.sub(r"(?m)^digest = .*", "", "".join(sections)), "probe": probe}
         call(pool, "jobs", json.dumps(body | {"code": call(pool, f"jobs/{unaligned.id}/export/code")}).encode())
         digests = list(pool.job("old").wait().steps().digest)
-    lose_and_submit_again(tmp_path, keys, digests)
+    lose_and_submit_again(tmp_path, keys | {"numerics.tiny_gradients": False}, digests)
 
 
 EMPTY_TABLE = {"model.args.table": {}}

@@ -26,7 +26,7 @@ def job_with(**keys):
 
 
 def keys_of(job):
-    return tomllib.loads(job.wait().status()["job_file"])
+    return tomllib.loads(job.wait()._run("status")[0]["job_file"])
 
 
 def test_an_empty_lora_section_trains_adapters(cluster):

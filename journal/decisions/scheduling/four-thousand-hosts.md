@@ -54,7 +54,7 @@ overdue after 15 s, so all pairs of hosts opened connections in the middle of it
 and a host makes 128 probes in a round and not 1,024. The next run, with steps of 46 s, two losses and two joins, set no host aside and had equal digests. It kept 109% of the clean goodput by the clock and 67% by processor time,
 but other work on the machine made its clean steps vary from 20 to 55 s, so neither figure counts.
 
-With 1,000 hosts we had guessed 80 MB each. The planner's own microbatches took over 125 MB, which filled the machine, so the script now asks for smaller ones. Three seeds then [kept 90 to 94%](../../../docs/reference/performance.md#a-thousand-hosts).
+With 1,000 hosts we had guessed 80 MB each. The planner's own microbatches took over 125 MB, which filled the machine, so the script now asks for smaller ones. Three seeds then kept 90 to 94%.
 
 ## What is left
 
