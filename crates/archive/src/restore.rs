@@ -215,6 +215,7 @@ fn as_restored(mut archived: Submission) -> Submission {
         version: 1,
         stop_marker: None,
         initial_step: None,
+        verdict: None,
         ..archived
     }
 }
@@ -327,6 +328,15 @@ mod tests {
     use trimtab_model::torch::Code;
 
     use super::*;
+
+    #[test]
+    fn a_restored_job_has_no_verdict_of_its_sweep() {
+        let spec = JobSpec::parse("steps = 1\ndata.path = 'data'", &[]).unwrap();
+        let job = Job { spec, vocab: 256, data_digest: blake3::hash(b""), upload: None };
+        let archived =
+            Submission { verdict: Some("behind".into()), ..Submission::new("admin", job.into(), 0.0) };
+        assert_eq!(as_restored(archived).verdict, None);
+    }
 
     #[test]
     fn restored_code_is_not_trusted_whatever_the_archive_says() {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_job::{Job, Spike};
 use utoipa::ToSchema;
 
-use crate::api::JobStatus;
+use crate::api::{JobStatus, Submission};
 
 /// In a route's `{user}`, this stands for the caller.
 pub const CALLER: &str = "-";
@@ -48,6 +48,12 @@ pub struct Evaluation {
     pub step: u64,
     /// As in its record.
     pub heldout_loss: f64,
+}
+
+/// How the id ends that the `sweep` command proposes for a job. A server finds the member by itself, and ignores such an id.
+/// One of protocol 14 takes it, and the command then knows the job again by this.
+pub(crate) fn proposed_id_suffix(Submission { job_file, code, .. }: &Submission) -> String {
+    format!("-{:.8}", blake3::hash(format!("{job_file} {code:?}").as_bytes()).to_hex())
 }
 
 /// The fields of a record that the rule needs.

@@ -85,3 +85,36 @@ fn only_the_pools_own_cancellation_has_a_reason_and_it_stays() {
     workspace.process("pool", "s0").kill();
     assert_eq!(reasons(), before);
 }
+
+#[test]
+fn a_sweep_refuses_another_job_or_sample_under_a_members_values() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    trimtab_data::write_synthetic(&workspace.path("other"), 64, &[("a", 50_000)]).unwrap();
+    let sweep = "sweep job.toml --dir pool --vary seed=1,2";
+    workspace.run(sweep);
+    for key in ["eval.tokens=512", "data.path=other", "model.layers=3"] {
+        let refused = workspace.try_run(&format!("{sweep},3 --set {key}"));
+        assert!(refused.status == Some(2) && refused.stderr.contains("sweep.name"), "{key}: {refused:?}");
+    }
+    assert_eq!(workspace.run(sweep).len(), 2);
+}
+
+#[test]
+fn the_id_that_an_earlier_client_proposes_adds_no_member_and_two_pools_share_no_id() {
+    let workspace = Workspace::new();
+    let [id, other] = ["pool", "other"].map(|dir| {
+        workspace.run(&format!("cluster up --dir {dir} --hosts 2"));
+        workspace.run(&format!("sweep job.toml --dir {dir} --vary seed=1,2"))[0]["id"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    });
+    assert_ne!(id, other);
+    let job_file = workspace.ask(&format!("status {id}"))["job_file"].as_str().unwrap().to_owned();
+    let hash = blake3::hash(format!("{job_file} None").as_bytes()).to_hex();
+    let body = serde_json::json!({"id": format!("j123456-{hash:.8}"), "job_file": job_file}).to_string();
+    let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
+    assert_eq!(crate::security::status_of(&address, "POST", "/v1/jobs", &token, &body), 200);
+    assert_eq!(workspace.run("sweep show small --dir pool").len(), 2);
+}

@@ -24,7 +24,7 @@ use crate::api::{
     SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User, Verification, VerifyQuery, WAS_DELETED,
     by_id,
 };
-use crate::sweep::Sweep;
+use crate::sweep::{Sweep, SweepRun, proposed_id_suffix};
 use crate::token::{Token, random_hex};
 
 /// Long enough for a new server to take the lead, or for a pool to be restarted.
@@ -81,9 +81,12 @@ impl Client {
         self.check_job("jobs", &submission, SpeedsQuery::default()).await
     }
 
-    /// Queues a job that has `sweep.keys`, unless its sweep has it already.
-    pub async fn submit_to_sweep(&self, submission: Submission) -> Answer<JobStatus> {
-        self.check_job("jobs", &Submission { id: None, ..submission }, SpeedsQuery::default()).await
+    /// Queues a job that has `sweep.keys`, unless its sweep has it already. `known` are that sweep's jobs so far.
+    pub async fn submit_to_sweep(&self, submission: Submission, known: &[SweepRun]) -> Answer<JobStatus> {
+        let suffix = proposed_id_suffix(&submission);
+        let id = known.iter().map(|run| run.job.id.clone()).find(|id| id.ends_with(&suffix));
+        let id = id.unwrap_or_else(|| format!("{:.7}{suffix}", fresh_job_id()));
+        self.submit(Submission { id: Some(id), ..submission }).await
     }
 
     /// Queues a fork of the job `id`, once, however often the request has to be sent.

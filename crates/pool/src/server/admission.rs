@@ -18,6 +18,7 @@ use super::data_roots::{check_all_bound, check_bound, resolve};
 use super::error::ApiError;
 use super::save_cost::save_cost;
 use super::stable_room::check_stable_room;
+use super::sweep_members::check_same_sample;
 use super::sweeps::is_in_sweep;
 use crate::api::{Alternative, Estimate, HostNeeds, ParallelPlan, Role, Submission, User};
 
@@ -61,6 +62,7 @@ pub(super) fn admit(
         )));
     }
     let (view, earlier) = (earlier.as_ref(), earlier.as_ref().map(|view| &*view.submission.job));
+    view.into_iter().try_for_each(|view| check_same_sample(view, &spec))?;
     let hosts_so_far = earlier.and_then(|job| job.spec.hosts).map(|hosts| hosts.max(spec.min_hosts()));
     spec.hosts.get_or_insert(hosts_so_far.unwrap_or_else(|| default_hosts(leader, &spec)));
     if spec.fork.is_some() && earlier.is_none() {

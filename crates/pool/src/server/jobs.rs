@@ -127,7 +127,9 @@ async fn queue_job(
     headers: HeaderMap,
     submission: Submission,
 ) -> Result<JobStatus, ApiError> {
-    let id = submission.id.as_deref().map(|id| uid_to_add(&leader, Some(id))).transpose()?;
+    let suffix = crate::sweep::proposed_id_suffix(&submission);
+    let id = submission.id.as_deref().filter(|id| !id.ends_with(&suffix));
+    let id = id.map(|id| uid_to_add(&leader, Some(id))).transpose()?;
     let probe = submission.probe.clone();
     let admission = {
         let (server, leader, caller) = (server.clone(), leader.clone(), caller.clone());

@@ -1,16 +1,16 @@
 //! Finds the job that stands for one combination of a sweep, so that the same command again queues nothing twice.
 //!
 //! Invariants:
-//! - A new member's id depends only on its owner, its sweep, its values and its result, so attempts that overlap make one job.
-//! - No job joins a sweep that has results from other contents of one of its folders.
+//! - A new member's id depends only on its pool, its owner, its sweep, its values and its result, so attempts that overlap make one job.
+//! - No job joins a sweep that has results from other contents of one of its folders, or another job with its values.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader};
-use trimtab_job::Job;
 use trimtab_job::placement::MachineSpeeds;
+use trimtab_job::{Job, JobSpec};
 
 use super::Server;
 use super::admission::{admit, check_may_submit, parse};
@@ -37,22 +37,40 @@ pub(super) fn admit_without_id(
     };
     let is_member = |view: &JobView| is_in_sweep(view, &caller.user, &sweep.name);
     let members = Vec::from_iter(leader.queue()?.into_iter().filter(is_member));
-    let is_same = |view: &JobView, job: &Job| combination(&view.submission.job) == combination(job);
     let checked = |job: Job| {
         members.iter().try_for_each(|view| check_same_inputs(view, &job, &sweep.name)).map(|()| job)
     };
-    // A member keeps the defaults of the release that admitted it.
-    for view in members.iter().filter(|view| view.submission.job.spec.name == spec.name) {
-        if let Some(job) = admit_as(Some(view)).ok().filter(|job| is_same(view, job)) {
-            return Ok((view.id.clone(), checked(job)?));
+    // A member keeps the defaults of the release that admitted it, and that may have admitted several with these values.
+    let as_member = |spec: &JobSpec| {
+        let (values, mut refusal) = (spec.swept_values(), None);
+        // A value can be missing, as an empty table is. Only the name has it then.
+        let has_them = |its: &JobSpec| {
+            its.swept_values() == values && (values.len() == sweep.keys.len() || its.name == spec.name)
+        };
+        for view in members.iter().filter(|view| has_them(&view.submission.job.spec)) {
+            refusal = Some(match admit_as(Some(view)) {
+                Ok(job) if combination(&view.submission.job) == combination(&job) => {
+                    return Some(checked(job).map(|job| (view.id.clone(), job)));
+                }
+                Ok(_) => {
+                    has_changed("the job file, its code, its data or its initial weights", view, &sweep.name)
+                }
+                Err(error) => error,
+            });
         }
+        refusal.map(Err)
+    };
+    if let Some(outcome) = as_member(&spec) {
+        return outcome;
     }
     let job = checked(admit_as(None)?)?;
-    if let Some(view) = members.iter().find(|view| is_same(view, &job)) {
-        return Ok((view.id.clone(), job));
+    // Binding has followed the links in swept paths.
+    if let Some(outcome) = as_member(&job.spec) {
+        return outcome;
     }
     let mut hasher = blake3::Hasher::new();
-    hasher.update(format!("{:?}", (&caller.user, &sweep.name, combination(&job))).as_bytes());
+    hasher
+        .update(format!("{:?}", (&server.pool_id, &caller.user, &sweep.name, combination(&job))).as_bytes());
     loop {
         let id = uid_to_add(leader, Some(&hasher.finalize().to_hex()[..16]))?;
         if leader.owner(&id).is_none() || leader.job(&id).is_ok_and(|view| is_member(&view)) {
@@ -83,20 +101,34 @@ fn digests_by_path(Job { spec, data_digest, .. }: &Job) -> BTreeMap<&Path, Strin
 fn check_same_inputs(member: &JobView, job: &Job, sweep: &str) -> Result<(), ApiError> {
     let theirs = &member.submission.job;
     // The digest of initial weights covers only the tensors that the model takes.
-    let is_comparable = |path: &Path| {
-        job.spec.init.as_ref().is_none_or(|init| init.path != path) || theirs.spec.model == job.spec.model
-    };
+    let varies_the_model = |job: &Job| job.spec.swept_values().keys().any(|key| key.starts_with("model"));
+    let takes_the_same =
+        theirs.spec.model == job.spec.model || !(varies_the_model(job) || varies_the_model(theirs));
+    let is_comparable =
+        |path: &Path| takes_the_same || job.spec.init.as_ref().is_none_or(|init| init.path != path);
     let earlier = digests_by_path(theirs);
     let differs = |(path, digest): &(&Path, String)| {
         is_comparable(path) && earlier.get(path).is_some_and(|it| it != digest)
     };
     match digests_by_path(job).into_iter().find(differs) {
         None => Ok(()),
-        Some((path, _)) => Err(ApiError::conflict(format!(
-            "{} has changed since job {} of the sweep `{sweep}` was queued; set another `sweep.name`, or delete that \
-             sweep's jobs",
-            path.display(),
-            member.shown_id
-        ))),
+        Some((path, _)) => Err(has_changed(&path.to_string_lossy(), member, sweep)),
     }
+}
+
+/// The rule compares jobs by their present keys, so a member may not change the sample that its losses are from.
+pub(super) fn check_same_sample(earlier: &JobView, spec: &JobSpec) -> Result<(), ApiError> {
+    let differs = earlier.saved_step > 0 && earlier.submission.job.spec.eval.tokens != spec.eval.tokens;
+    match spec.sweep.as_ref().filter(|_| differs) {
+        Some(sweep) => Err(has_changed("`eval.tokens`", earlier, &sweep.name)),
+        None => Ok(()),
+    }
+}
+
+fn has_changed(what: &str, member: &JobView, sweep: &str) -> ApiError {
+    ApiError::conflict(format!(
+        "there is a change to {what} since job {} of the sweep `{sweep}` was queued; set another `sweep.name`, or \
+         delete that sweep's jobs",
+        member.shown_id
+    ))
 }

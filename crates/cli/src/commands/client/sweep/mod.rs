@@ -11,9 +11,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use trimtab_launcher::failure::{Failure, Outcome};
-use trimtab_pool::Client;
 use trimtab_pool::api::{JobState, Submission};
 use trimtab_pool::sweep::{CALLER, SweepRun};
+use trimtab_pool::{Client, ClientError};
 
 use self::grid::Axis;
 use super::{JobFile, Pool, note_if_stopped};
@@ -67,11 +67,15 @@ pub async fn run(Args { command, job, vary, no_wait, pool }: Args, output: Outpu
         (None, Some(file)) => {
             let (name, submissions) = submissions(&file, &vary, output).await?;
             let session = pool.connect().await?;
+            let known = match session.client.sweep(CALLER, &name).await {
+                Err(ClientError::Refused { status: 404, .. }) => Vec::new(),
+                answer => answer?.runs,
+            };
             for (file, submission) in submissions {
                 let mut made = Some(submission);
                 let submit = async || {
                     let submission = made.take().map_or_else(|| file.submission(), Ok)?;
-                    Ok(session.client.submit_to_sweep(submission).await?)
+                    Ok(session.client.submit_to_sweep(submission, &known).await?)
                 };
                 file.or_from_the_hub(output, submit).await?;
             }
