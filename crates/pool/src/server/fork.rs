@@ -111,7 +111,11 @@ async fn queue(
         // Forking another user's job does not vouch for its code.
         upload.is_trusted &= caller.role == Role::Admin;
     }
-    check_fits(&leader, &job, leader.job(&id).ok().as_ref())?;
+    let sizing = {
+        let (leader, earlier) = (leader.clone(), leader.job(&id).ok());
+        async move { check_fits(&leader, &job, earlier.as_ref()).map(|()| job) }
+    };
+    let job = server.budgets.run(&caller, Work::Admission, sizing).await?;
     if leader.job(&id).is_err() && job.spec.save.copies > fork.parent.spec.save.copies {
         check_has_hosts_for(&leader, job.spec.save.copies)?;
     }
