@@ -271,6 +271,21 @@ fn a_spot_host_stays_drained_until_it_has_gone() {
 }
 
 #[test]
+fn a_new_leader_does_not_begin_a_spot_hosts_minute_again() {
+    on_a_job(100, |cluster| {
+        let drain = async |leader: Leader| leader.drain(&"h4".parse().unwrap(), true).await;
+        cluster.ask(10_000, drain).unwrap();
+        cluster.disrupt(&[4], Disruption::Kill);
+        cluster.wait(40_000);
+        restart_the_server(cluster, 1000);
+        cluster.wait(30_000);
+        cluster.revive(4);
+        cluster.wait(5000);
+        assert!(!matches!(state_of(cluster, 4), HostState::Draining | HostState::Drained));
+    });
+}
+
+#[test]
 fn a_host_with_a_notice_waits_for_the_next_leader_but_not_for_long() {
     on_a_job(100, |cluster| {
         cluster.disrupt(&[SERVER], Disruption::Kill);

@@ -144,6 +144,7 @@ async fn begin(
         TermStore::new(config.store.clone()),
         State::new((config.policy)(), config.expected_hosts, config.trains, memory),
     );
+    state.began_ms = ((config.platform.unix_time_s)() * 1e3) as u64;
     (state.jobs, ()) =
         futures::try_join!(records::load(&store, config.platform), membership::load(&store, &mut state))?;
     handover::load(&*store.inner, &mut state, (config.platform.unix_time_s)()).await?;

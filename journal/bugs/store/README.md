@@ -69,3 +69,4 @@
 | [SV11, OR3](sv11-or3-drained-voters.md) | `drain` released voters that the pool needed. |
 | [OR19](or19-a-rack-that-dies-by-degrees.md) | A rack whose hosts died a moment apart took the majority with it. |
 | [OR16](or16-a-forgotten-spot-host.md) | Forgetting a spot host lowered `--expect-hosts`. |
+| [E20](e20-two-stores-and-a-restarted-host.md) | With two stores, a revoked token still worked. |

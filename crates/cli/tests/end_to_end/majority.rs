@@ -44,6 +44,52 @@ fn a_server_whose_store_was_replaced_takes_no_revoked_token_even_when_its_hosts_
 }
 
 #[test]
+fn a_second_store_confirms_nothing_while_the_first_still_counts_a_restarted_host() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 1 --no-restart");
+    let (ada, admin) = (add_user(&workspace, "ada"), workspace.listing("pool").token);
+    let [old, host] = ["s0", "h0"].map(|id| workspace.process("pool", id));
+    // Like a cut link, it never tells the server that the host has gone.
+    let (relay, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), old.flag("--listen").to_owned());
+    let relayed = relay.local_addr().unwrap().to_string();
+    let (joined, has_joined) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        for near in relay.incoming().flatten() {
+            let far = std::net::TcpStream::connect(&target).unwrap();
+            for (from, to) in [(&near, &far), (&far, &near)] {
+                let [mut from, mut to] = [from, to].map(|it| it.try_clone().unwrap());
+                std::thread::spawn(move || std::io::copy(&mut from, &mut to));
+            }
+            let _ = joined.send(far);
+        }
+    });
+    let start_host = |server: &str| {
+        let change = |word: &String| if word == old.flag("--listen") { server.into() } else { word.clone() };
+        let argv = host.argv.iter().map(change).chain(["--heartbeat-timeout=20".into()]).collect();
+        Process { argv, ..host.clone() }.start_by_hand(&workspace)
+    };
+    host.kill();
+    let cut_off = start_host(&relayed);
+    let _open_link = has_joined.recv().unwrap();
+    let ask_old = || status_of(&old.address, "GET", "/v1/jobs", &ada, "");
+    wait_until("the host to follow", || ask_old() == 200);
+
+    let [api, control] = [(); 2].map(|()| format!("127.0.0.1:{}", crate::support::reserved_port()));
+    let change = |word: &String| match word {
+        it if *it == old.address => api.clone(),
+        it if it == old.flag("--listen") => control.clone(),
+        it => it.strip_suffix("s0").map_or(it.clone(), |start| format!("{start}s1")),
+    };
+    let _new =
+        Process { argv: old.argv.iter().map(change).collect(), ..old.clone() }.start_by_hand(&workspace);
+    wait_for("the new server", || std::net::TcpStream::connect(&api).ok());
+    drop(cut_off);
+    let _restarted = start_host(&control);
+    wait_until("the revocation", || status_of(&api, "DELETE", "/v1/users/ada", &admin, "") == 204);
+    assert_eq!(ask_old(), 503);
+}
+
+#[test]
 fn a_client_that_has_seen_a_later_revision_is_refused_by_a_pool_that_was_put_back_whole() {
     let workspace = Workspace::new();
     let while_stopped = |program, line| {

@@ -16,7 +16,7 @@ use crate::state::jobs::suitability::stable_holders;
 use crate::state::{JobEntry, Order, State, Task};
 
 /// Until then a spot host is shown as down, and keeps its backoff if it returns.
-const SPOT_HOSTS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
+pub(super) const SPOT_HOSTS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// One part in so many of a notice is kept for handing over.
 const HANDOVER_DIVISOR: u32 = 5;
 
@@ -115,9 +115,7 @@ impl State {
     }
 
     pub(super) fn forget_departed_spot_hosts(&mut self) {
-        if self.began.elapsed() >= SPOT_HOSTS_REMEMBERED_FOR {
-            self.end_inherited_spot_drains();
-        }
+        self.end_inherited_spot_drains();
         let departed = self.hosts.iter().filter(|(id, host)| {
             host.session.is_none()
                 && host.is_spot()

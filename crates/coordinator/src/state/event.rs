@@ -145,6 +145,7 @@ pub(crate) enum Event<'a> {
 impl State {
     /// Takes in an event, and returns what must now be done, in order.
     pub fn handle(&mut self, event: Event<'_>) -> Vec<Order> {
+        self.notice_standstill();
         match event {
             Event::Joined(session, last_rank, worked_at) => {
                 if let Some((last_rank, worked_at)) = last_rank.as_ref().zip(worked_at) {

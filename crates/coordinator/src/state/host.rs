@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -62,13 +63,18 @@ impl HostEntry {
                 .session
                 .as_ref()
                 .zip(self.heard_at)
-                .is_some_and(|(it, at)| at.elapsed() < it.info.heartbeat_timeout * 3 / 4)
+                .is_some_and(|(it, at)| at.elapsed() < counted_for(&it.info))
     }
 
     /// Whether it has called itself a spot host in its latest session.
     pub fn is_spot(&self) -> bool {
         self.session.as_ref().map(|it| &it.info).or(self.lost_info.as_ref()).is_some_and(|info| info.is_spot)
     }
+}
+
+/// For how long a leader counts a host as its follower without hearing it.
+pub(crate) fn counted_for(info: &HostInfo) -> Duration {
+    info.heartbeat_timeout * 3 / 4
 }
 
 /// One connection of a host, which ends when this is dropped.
@@ -87,6 +93,8 @@ pub(crate) struct Session {
     pub notice: Option<Notice>,
     /// What it was working on when it connected, until that is stopped or adopted.
     pub running: Option<Running>,
+    /// Until when its previous leader may still count it as a follower.
+    pub counted_elsewhere_until: Instant,
 }
 
 impl Session {

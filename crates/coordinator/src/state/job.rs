@@ -144,6 +144,8 @@ pub(crate) struct Live {
     pub output: HeldOutput,
     pub recoveries: VecDeque<Recovery>,
     pub interruption: Option<Interruption>,
+    /// A time in which this server did not run, since the job's last generation ended.
+    pub standstill: Option<std::ops::Range<Instant>>,
     /// What the pins of its saved step share, and the same for the earlier steps that may still have some.
     pin: Arc<()>,
     earlier_pins: Vec<(u64, Weak<()>)>,

@@ -28,7 +28,7 @@ use trimtab_checkpoint::{HostId, JobId};
 
 pub(crate) use self::departures::Leaver;
 pub(crate) use self::event::Event;
-pub(crate) use self::host::{HostEntry, Session};
+pub(crate) use self::host::{HostEntry, Session, counted_for};
 pub use self::job::Copies;
 pub(crate) use self::job::{HolderSets, Interruption, JobEntry, Live, Pin};
 pub(crate) use self::order::{Duty, Order, Task};
@@ -67,6 +67,9 @@ pub(crate) struct State {
     /// Whether jobs get hosts.
     pub trains: bool,
     pub began: Instant,
+    /// The same in Unix time.
+    pub began_ms: u64,
+    last_event_at: Instant,
     /// What follows from the event that is being handled.
     pub(super) orders: Vec<Order>,
 }
@@ -91,6 +94,8 @@ impl State {
             expected_hosts,
             trains,
             began: Instant::now(),
+            began_ms: 0,
+            last_event_at: Instant::now(),
             orders: Vec::new(),
         }
     }

@@ -43,6 +43,7 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
         displaced: None,
         notice: None,
         running: None,
+        counted_elsewhere_until: Instant::now(),
     };
     assert_eq!(orders_after(state, Event::Joined(session.into(), None, None)), ["announce", "repair"]);
     gone

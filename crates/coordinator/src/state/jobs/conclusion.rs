@@ -93,7 +93,8 @@ impl State {
         }
         generation.into_iter().for_each(|generation| self.dismiss(generation, &ending));
         self.end_output(job, &ending);
-        let began_at = recoveries::began_at(self, job, &ending);
+        let standstill = self.take_standstill(job, &ending);
+        let began_at = standstill.as_ref().map_or(recoveries::began_at(self, job, &ending), |it| it.start);
         if let Ending::Faults(faults) = &ending {
             self.note_findings(job, faults);
         }
@@ -110,7 +111,11 @@ impl State {
                 }
                 (format!("host {} does not say what its disk holds", hosts[0]), false)
             }
-            Ending::Lost(hosts) => (self.count_losses(job, &hosts), false),
+            Ending::Lost(hosts) => {
+                let losses = self.count_losses(job, &hosts);
+                let seconds = standstill.map(|it| (it.end - it.start).as_secs());
+                (seconds.map_or(losses, |it| format!("the leading server stood still for {it} s")), false)
+            }
             Ending::Tested(reference) => return self.order([Order::Next(Duty::SetReference(reference))]),
             Ending::Faults(faults) if full_disks::leave_out(self, job, &faults) => {
                 (faults.iter().find_map(|(_, fault)| full_disks::cause(fault)).unwrap_or_default(), false)

@@ -7,6 +7,7 @@
 //! - The newest recoveries are part of the job's record, and are written by the swap that commits the step after them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -58,6 +59,9 @@ impl Live {
     }
 }
 
+/// A leader has several events a second. After a gap of this length its hosts may have left it.
+const STANDSTILL_MIN: Duration = Duration::from_secs(3);
+
 /// When the fault behind `ending` struck, as far as the leader can tell. For a lost host that is its last heartbeat.
 pub(super) fn began_at(state: &State, job: &JobId, ending: &Ending) -> Instant {
     let known = match ending {
@@ -69,6 +73,20 @@ pub(super) fn began_at(state: &State, job: &JobId, ending: &Ending) -> Instant {
 }
 
 impl State {
+    /// Tells every job if this server has not run since its last event.
+    pub fn notice_standstill(&mut self) {
+        let gap = std::mem::replace(&mut self.last_event_at, Instant::now())..Instant::now();
+        if gap.end - gap.start >= STANDSTILL_MIN && self.has_taken_over {
+            self.jobs.values_mut().for_each(|entry| entry.live.standstill = Some(gap.clone()));
+        }
+    }
+
+    /// The standstill of this server that explains `ending`. It explains only a job's next, and only if that follows at once.
+    pub(super) fn take_standstill(&mut self, job: &JobId, ending: &Ending) -> Option<Range<Instant>> {
+        let standstill = self.job(job).live.standstill.take();
+        standstill.filter(|it| matches!(ending, Ending::Lost(_)) && it.end.elapsed() < STANDSTILL_MIN)
+    }
+
     /// A host says that an earlier leader's `generation` last made it work at `worked_at`.
     pub fn date_change_of_leader(&mut self, generation: &GenerationId, worked_at: Instant) {
         if let Some(JobEntry { record, live }) = self.jobs.get_mut(&generation.job)

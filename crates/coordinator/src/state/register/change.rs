@@ -233,6 +233,7 @@ impl State {
                     register.news += u64::from(sets.len() > 1);
                     register.voters = Vec::from_iter(sets.pop());
                     register.one_of_two_will_do = register.head.one_of_two_will_do;
+                    register.may_have_rival = false;
                     register.safe_number = register.head.number;
                     register.safe_runs.clone_from(&register.head.running);
                     register.safe_accounts = Some(register.head.accounts.clone());
@@ -410,6 +411,7 @@ impl State {
             away,
             draining,
             drain_orders_ms,
+            departures_ms: self.departures_ms(),
             racks: self.racks().into_iter().map(|(rack, id)| (id.clone(), rack.clone())).collect(),
             ..self.register.draft(term_id, &records(&self.jobs))
         };

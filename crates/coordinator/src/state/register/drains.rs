@@ -10,10 +10,13 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 
+use crate::state::departures::SPOT_HOSTS_REMEMBERED_FOR;
 use crate::state::register::Register;
 use crate::state::register::revision::Revision;
 use crate::state::{Order, State};
@@ -50,7 +53,13 @@ impl Register {
 
     pub(super) fn note_drain_orders_of(&mut self, revision: &Revision) {
         let is_spot = |id: &&HostId| !revision.present.contains(id) && !revision.away.contains(id);
-        self.inherited_spot_drains.extend(revision.draining.iter().filter(is_spot).cloned());
+        for id in revision.draining.iter().filter(is_spot) {
+            let went_at_ms = self.inherited_spot_drains.entry(id.clone()).or_default();
+            // It may have returned since an earlier revision.
+            if revision.number >= self.head.number {
+                *went_at_ms = revision.departures_ms.get(id).copied();
+            }
+        }
         for (host, &at_ms) in &revision.drain_orders_ms {
             self.note_drain_order(DrainOrder {
                 host: host.clone(),
@@ -89,11 +98,26 @@ impl State {
         }
     }
 
-    /// The same for those that left before this term began.
+    /// The same for those that left before this term began. One that no leader saw go is taken to have gone just then.
     pub fn end_inherited_spot_drains(&mut self) {
-        std::mem::take(&mut self.register.inherited_spot_drains)
-            .iter()
-            .for_each(|id| self.end_spot_drain(id));
+        let now_ms = self.unix_ms(Instant::now());
+        let is_forgotten = |_: &HostId, went_at_ms: &mut Option<u64>| {
+            let went_at_ms = went_at_ms.unwrap_or(u64::MAX).min(self.began_ms);
+            Duration::from_millis(now_ms - went_at_ms) >= SPOT_HOSTS_REMEMBERED_FOR
+        };
+        for (id, _) in Vec::from_iter(self.register.inherited_spot_drains.extract_if(.., is_forgotten)) {
+            self.end_spot_drain(&id);
+        }
+    }
+
+    /// When the draining spot hosts went that are away.
+    pub(super) fn departures_ms(&self) -> BTreeMap<HostId, u64> {
+        let away = self.hosts.iter().filter(|(_, it)| it.draining && it.is_spot() && it.session.is_none());
+        away.filter_map(|(id, host)| Some((id.clone(), self.unix_ms(host.lost_at?)))).collect()
+    }
+
+    fn unix_ms(&self, at: Instant) -> u64 {
+        self.began_ms + (at - self.began).as_millis() as u64
     }
 
     /// The times of the orders that the next revision takes in.

@@ -96,6 +96,8 @@ pub(crate) struct Register {
     pub has_quorum: bool,
     /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
     pub is_rewound: bool,
+    /// Whether the store that this one replaces may still have a leader. A confirmed revision ends that.
+    pub may_have_rival: bool,
     /// Whether this term has caught up with every known host at once.
     has_heard_every_host: bool,
     /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
@@ -117,8 +119,8 @@ pub(crate) struct Register {
     pub drain_files: BTreeMap<FileId, DrainOrder>,
     /// The latest for each host, from wherever it came.
     drain_orders: BTreeMap<HostId, DrainOrder>,
-    /// The spot hosts that a revision of another term lists as draining.
-    inherited_spot_drains: BTreeSet<HostId>,
+    /// The spot hosts that a revision of another term lists as draining, and the Unix time at which each went.
+    inherited_spot_drains: BTreeMap<HostId, Option<u64>>,
     /// The submissions on the disks that are of another job than the record with their id.
     foreign_submissions: BTreeSet<FileId>,
     /// For each job, the manifest of a step that was lost, and of which every file has been found again.
@@ -387,7 +389,7 @@ impl Register {
         if planted(Bug::TrustsAnOldStore) || revision.number < self.head.number || revision == self.head {
             return Finding::Consistent;
         }
-        self.is_rewound = true;
+        (self.is_rewound, self.may_have_rival) = (true, true);
         if revision.number == self.head.number {
             self.head.resting = None;
             return Finding::Forked;

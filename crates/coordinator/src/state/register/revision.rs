@@ -47,6 +47,9 @@ pub(crate) struct Revision {
     /// The Unix time at which each was last told to drain, or to stop that. For a host that has left the pool, its drain ended then.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub drain_orders_ms: BTreeMap<HostId, u64>,
+    /// The Unix time at which each draining spot host went, if it is away.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub departures_ms: BTreeMap<HostId, u64>,
     /// The jobs that may save steps without a new revision.
     pub running: BTreeMap<JobId, Run>,
     /// A hash of the records of all other jobs, which are *at rest*. `None` if it is not known.

@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 
 use crate::state::register::revision::Revision;
@@ -145,6 +146,13 @@ impl State {
         self.session(id).is_some()
             && self.stable_hosts().any(|(_, host)| !host.draining)
             && sets.any(|voters| voters.0.contains(id) && !voters.is_majority(stays))
+    }
+
+    /// Until when the leader of another store may believe that hosts follow it which are here. Nothing is confirmed before that.
+    pub fn rival_answers_until(&self) -> Option<Instant> {
+        let sessions = self.stable_hosts().filter_map(|(_, host)| host.session.as_ref());
+        let until = sessions.map(|it| it.counted_elsewhere_until).max();
+        until.filter(|&until| self.register.may_have_rival && Instant::now() < until)
     }
 
     /// Gives the next revision the voters that are in force, and then those that suit the pool as it is now.

@@ -30,7 +30,7 @@ use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, send
 
 use crate::error::Deposed;
 use crate::state::register::drains::DrainOrder;
-use crate::state::{Event, HostEntry, Session, State};
+use crate::state::{Event, HostEntry, Session, State, counted_for};
 use crate::store::TermStore;
 use crate::tasks::term::Term;
 
@@ -60,14 +60,14 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     else {
         return;
     };
-    if leaderless_for.is_none() {
+    let Some(leaderless_for) = leaderless_for else {
         // It answers the roll call of a server that still believes that it leads, and leaves that one if it is welcome here.
         if !term.tenure.borrow().is_lapsing() && term.state().session(&info.peer.id).is_none() {
             let greeting = greet(&term, numerics, &info.peer);
             let _ = timeout(info.heartbeat_timeout, sender.send(&greeting, Bytes::new())).await;
         }
         return;
-    }
+    };
     let worked_at = idle_for.and_then(|idle_for| Instant::now().checked_sub(idle_for));
     let heartbeat_timeout = info.heartbeat_timeout;
     sender.set_timeout(Some(heartbeat_timeout));
@@ -81,6 +81,7 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
     let session = Session {
         number,
+        counted_elsewhere_until: Instant::now() + counted_for(&info).saturating_sub(leaderless_for),
         info,
         protocol,
         gone: gone.clone(),

@@ -17,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 use trimtab_checkpoint::HostId;
 use trimtab_metastore::{MetaStore, MetaStoreError, decode, encode};
 
@@ -65,10 +65,11 @@ pub(crate) async fn load(store: &TermStore, state: &mut State) -> Result<(), Met
     let bytes = store.inner.get(KEY).await?;
     let Stored { revision, is_rewound } = Stored::decode(bytes.as_deref()).unwrap_or_default();
     state.register.adopt(revision);
-    state.register.is_rewound = is_rewound;
+    (state.register.is_rewound, state.register.may_have_rival) = (is_rewound, is_rewound);
     state.add_hosts_of_revision(false);
     let remembered = state.register.memory.lock().newest.clone();
     state.learn_from(remembered);
+    state.end_inherited_spot_drains();
     store.expect(KEY, bytes);
     Ok(())
 }
@@ -145,6 +146,7 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
     term.handle(Event::Register(Change::Stored(file.id(), next.revision.into())));
 
     let (file, hosts) = (&file, &term.present_hosts());
+    let rival_answers_until = term.state().rival_answers_until();
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
     let (needed, one_of_two_will_do) = {
         let state = term.state();
@@ -166,6 +168,9 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
         && let Some(outcomes) = puts.by_ref().ready_chunks(hosts.hosts.len().max(1)).next().await
     {
         holders.extend(outcomes.into_iter().flatten().map(|host| &host.peer.id));
+    }
+    if let Some(until) = rival_answers_until {
+        sleep_until(until).await;
     }
     let is_head = |register: &Register| register.has_quorum && register.head.number == file.id().step;
     let was_written = are_enough(&holders) && is_head(&term.state().register);
