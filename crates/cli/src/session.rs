@@ -79,6 +79,11 @@ pub async fn list_hosts(cluster: &Running) -> Outcome<HostList> {
 }
 
 impl Session {
+    /// The folder of a local cluster.
+    pub fn folder(&self) -> Option<&Path> {
+        self.local.as_ref().map(|(running, _)| running.folder.path())
+    }
+
     /// Lets a host that is bound to a machine start on any. Says whether it was bound.
     pub fn unpin(&self, host: &str) -> Outcome<bool> {
         let Some((Running { folder, layout, .. }, _)) = &self.local else { return Ok(false) };

@@ -21,6 +21,9 @@ export const byId = (id) => `id:${id}`;
 
 /** GETs a route under /v1, leaving out query values that are null or undefined. */
 export async function get(path, query = {}) {
+  if (/[^ -~]/.test(token.get())) {
+    throw new Refusal(401, "no token has such characters; paste it without quotes or anything else around it");
+  }
   const search = new URLSearchParams(Object.entries(query).filter(([, value]) => value != null));
   const response = await fetch(`v1/${path.map(encodeURIComponent).join("/")}?${search}`, {
     headers: { Authorization: `Bearer ${token.get()}` },

@@ -6,11 +6,14 @@
 import { Refusal, token } from "./api.js";
 import { comparePage } from "./compare.js";
 import { element, notice } from "./dom.js";
+import * as format from "./format.js";
 import { jobPage } from "./job.js";
 import { hostsPage, queuePage } from "./pool.js";
 import { sweepPage } from "./sweep.js";
 
 const REFRESH_MS = 1500;
+/** Figures are no longer shown as current once their refresh has taken this long. */
+const OVERDUE_MS = 4000;
 
 const main = document.querySelector("main");
 const connection = document.querySelector("#connection");
@@ -29,20 +32,33 @@ function open(problem) {
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = (link.hash === "#/hosts") === (section === "hosts") ? "page" : null;
   }
+  close();
+  signOut.hidden = !token.get();
+  if (!token.get()) return main.append(signInForm(problem));
+  if (section === "jobs" && job) current = jobPage(main, () => wake(), decode(job));
+  else if (section === "compare" && job) current = comparePage(main, () => wake(), job.split(",").map(decode));
+  else if (section === "sweeps" && sweep) current = sweepPage(main, () => wake(), decode(job), decode(sweep));
+  else current = section === "hosts" ? hostsPage(main) : queuePage(main, () => wake());
+  keepFresh(current);
+}
+
+function close() {
   current?.close?.();
   current = null;
   wake();
   main.replaceChildren();
+  main.classList.remove("stale");
   connection.textContent = "";
-  signOut.hidden = !token.get();
-  if (!token.get()) return main.append(signInForm(problem));
-  if (section === "jobs" && job) current = jobPage(main, () => wake(), decodeURIComponent(job));
-  else if (section === "compare" && job)
-    current = comparePage(main, () => wake(), job.split(",").map(decodeURIComponent));
-  else if (section === "sweeps" && sweep)
-    current = sweepPage(main, () => wake(), ...[job, sweep].map(decodeURIComponent));
-  else current = section === "hosts" ? hostsPage(main) : queuePage(main, () => wake());
-  keepFresh(current);
+  document.title = "trimtab";
+}
+
+/** An address that was typed by hand may have a bare `%`. */
+function decode(word) {
+  try {
+    return decodeURIComponent(word);
+  } catch {
+    return word;
+  }
 }
 
 async function keepFresh(page) {
@@ -54,16 +70,28 @@ async function keepFresh(page) {
 }
 
 async function refresh(page) {
+  const askedAt = Date.now() / 1000;
+  const overdue = setTimeout(() => page === current && markStale("waiting for the server"), OVERDUE_MS);
   try {
     const hasMore = await page.refresh();
     if (page !== current) return false;
     document.title = `${page.title} · trimtab`;
+    page.refreshedAt = askedAt;
+    main.classList.remove("stale");
     Object.assign(connection, { className: "good", textContent: "● live" });
     return hasMore;
   } catch (error) {
     if (page === current) explain(error);
     return false;
+  } finally {
+    clearTimeout(overdue);
   }
+}
+
+function markStale(why) {
+  const age = current.refreshedAt ? `; the figures are from ${format.clock(current.refreshedAt)}` : "";
+  main.classList.toggle("stale", Boolean(age));
+  Object.assign(connection, { className: "warn", textContent: `● ${why}${age}` });
 }
 
 function explain(error) {
@@ -72,13 +100,12 @@ function explain(error) {
     token.forget();
     open(error.message);
   } else if (status >= 400 && status < 500 && status !== 429) {
-    current.close?.();
-    current = null;
-    main.replaceChildren(notice("bad", error.message));
+    close();
+    main.append(notice("bad", error.message));
   } else {
     if (!status) console.warn(error);
     const why = status ? error.message : "the server does not answer";
-    Object.assign(connection, { className: "warn", textContent: `● retrying: ${why}` });
+    markStale(`retrying: ${why}`);
   }
 }
 

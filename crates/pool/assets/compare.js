@@ -8,6 +8,8 @@ import { linePlot, metricPlots, middle, namesIn, own, swatch } from "./plots.js"
 export const COMPARED_MAX = 8;
 /** No model has this layer, so the server leaves the heat maps out. */
 const NO_LAYER = 1 << 30;
+/** The name and the parent have columns of their own, and the pool derives a fork's place in the data. */
+const UNLISTED_KEYS = /^(name$|fork\.|data\.position\b)/;
 
 const PLOTS = [
   { title: "Training loss", unit: format.shortLoss, value: (point) => point.loss },
@@ -66,6 +68,7 @@ export function comparePage(main, wake, ids) {
         dots,
         value: ({ exact }) => exact[index] && value(exact[index]),
         shown: ({ around }) => around[index] && value(around[index]),
+        covered: ({ around }) => around[index],
       }));
       plots.set(plot.title, linePlot({ ...plot, series }, zoom));
       grid.append(plots.get(plot.title).card);
@@ -76,8 +79,11 @@ export function comparePage(main, wake, ids) {
     show(span, `Saved steps ${steps}. Drag across a plot to zoom.`);
   }
 
+  let turn = 0;
   async function refresh() {
-    const haveMore = await Promise.all(runs.map((run) => update(run, range)));
+    // A job can be submitted again with other keys. Reports are costly, so the jobs take turns.
+    const reread = runs[turn++ % runs.length];
+    const haveMore = await Promise.all(runs.map((run) => update(run, range, run === reread)));
     show(summary, table(columns(runs), runs));
     draw();
     return haveMore.includes(true);
@@ -86,10 +92,10 @@ export function comparePage(main, wake, ids) {
 }
 
 /** Fetches what is new of one job, and resolves to whether there is more to fetch. */
-async function update(run, range) {
+async function update(run, range, rereadsKeys) {
   run.job = await get(["jobs", run.id]);
   run.id = byId(run.job.id);
-  run.keys ??= dottedKeys((await get(["jobs", run.id, "report"])).job_file);
+  if (rereadsKeys || !run.keys) run.keys = dottedKeys((await get(["jobs", run.id, "report"])).job_file);
   const lastStep = Math.min(run.job.saved_step, range?.to_step ?? Infinity);
   const wanted = JSON.stringify([range, lastStep]);
   if (wanted === run.drawn) return false;
@@ -123,7 +129,7 @@ function label({ job }, runs) {
 
 function columns(runs) {
   const keys = new Set(runs.flatMap((run) => [...run.keys.keys()]));
-  const differs = (key) => !/^(name$|fork\.)/.test(key) && new Set(runs.map((run) => run.keys.get(key))).size > 1;
+  const differs = (key) => !UNLISTED_KEYS.test(key) && new Set(runs.map((run) => run.keys.get(key))).size > 1;
   const column = (key) => [key, (run) => element("code", run.keys.get(key) ?? "–")];
   return {
     Job: (run) =>
@@ -140,16 +146,20 @@ function columns(runs) {
   };
 }
 
-/** The server writes job files with one key on each line. Tables that repeat have their values joined. */
+/** The server writes job files with one key on each line. Tables that repeat are numbered from 1. */
 function dottedKeys(jobFile) {
-  const keys = new Map();
+  const [keys, counts] = [new Map(), new Map()];
   let prefix = "";
   for (const line of jobFile.split("\n")) {
-    const [heading, pair] = [line.match(/^\[+([^\]]+)\]+$/), line.match(/^(\S+) = (.*)$/)];
-    if (heading) prefix = `${heading[1]}.`;
-    if (!pair) continue;
-    const key = prefix + pair[1];
-    keys.set(key, keys.has(key) ? `${keys.get(key)}; ${pair[2]}` : pair[2]);
+    const [heading, pair] = [line.match(/^(\[+)([^\]]+)\]+$/), line.match(/^(\S+|".*?") = (.*)$/)];
+    if (pair) keys.set(prefix + pair[1], pair[2]);
+    if (!heading) continue;
+    prefix = "";
+    heading[2].split(".").forEach((part, index, parts) => {
+      const table = prefix + part;
+      if (heading[1] === "[[" && index === parts.length - 1) counts.set(table, (counts.get(table) ?? 0) + 1);
+      prefix = counts.has(table) ? `${table}[${counts.get(table)}].` : `${table}.`;
+    });
   }
   return keys;
 }

@@ -45,8 +45,10 @@ export function sharesPicture() {
     };
     const names = sources.map(([name]) => element("div", name));
     const axis = element("div.row.muted", "expert 0", element("span.push", `expert ${experts - 1}`));
+    const place = `held-out tokens in layer ${layer}, at step ${format.count(record.step)}`;
+    if (place !== where.textContent) show(pointed);
     rows.replaceChildren(element("div", names), canvas, element("div"), axis);
-    where.textContent = `held-out tokens in layer ${layer}, at step ${format.count(record.step)}`;
+    where.textContent = place;
   }
   return { card, update };
 }

@@ -67,6 +67,7 @@ const LINE_PLOTS = [
   },
   {
     title: "Busiest host over the mean",
+    summary: "worst",
     unit: format.times,
     floor: 1,
     limit: { value: BALANCE_PROMISE, label: "promised: 1.3×" },
@@ -74,6 +75,7 @@ const LINE_PLOTS = [
   },
   {
     title: "Hottest expert over its share",
+    summary: "worst",
     unit: format.times,
     floor: 1,
     ceiling: 1.25,
@@ -124,7 +126,7 @@ const RECOVERY_COLUMNS = {
   Hosts: (recovery) => recovery.hosts,
   Change: ({ left, joined }) =>
     [names(left, "left"), names(joined, "joined")].filter(Boolean).join("; ") || "the same hosts",
-  Cause: (recovery) => recovery.cause,
+  Cause: (recovery) => recovery.cause ?? "No fault is on record. The log lists pauses and resizes.",
 };
 
 const LOG_COLUMNS = {
@@ -214,7 +216,8 @@ export function jobPage(main, wake, id) {
     const timeline = await get(["jobs", byId(job.id), "timeline"], query);
     const hasMore = timeline.to_step < lastStep;
     drawn = hasMore ? null : wanted;
-    const whenNone = "None: no host was lost or added, and saving never paused.";
+    const steps = [timeline.from_step, timeline.to_step].map(format.count).join("–");
+    const whenNone = timeline.points.length > 0 ? `None within steps ${steps}.` : "No step is saved yet.";
     show(
       recoveries,
       element("h2", "Recoveries and resizes"),
@@ -258,6 +261,7 @@ export function jobPage(main, wake, id) {
     show(
       notices,
       reason,
+      report.recovering && notice("warn", `No step has been saved since this fault: ${report.recovering.cause}`),
       [...report.warnings, ...(job.model_notes ?? [])].map((warning) => notice("warn", warning)),
     );
     show(tiles, figures(job, report));
@@ -273,7 +277,7 @@ function describeSpan({ from_step, to_step, steps_per_point }, hasMore) {
   return `Saved steps ${format.count(from_step)}–${format.count(to_step)}${each}. ${next}`;
 }
 
-function figures(job, { recent, copies }) {
+function figures(job, { recent, copies, recovering }) {
   const { step, share_done } = job.computing ?? {};
   const now = step ? `; ${Math.floor(100 * share_done)}% of step ${format.count(step)} computed` : "";
   const progress = tile("Saved step", format.count(job.saved_step), `of ${format.count(job.steps)}${now}`);
@@ -285,6 +289,8 @@ function figures(job, { recent, copies }) {
   if (!recent) return [progress, hosts];
   const span = `over the last ${format.plural(recent.to_step - recent.from_step + 1, "step")}`;
   const goodput = recent.tokens_per_second && recent.tokens_per_second * (1 - recent.dropped_share);
+  const isTraining = job.state === "running" && !recovering;
+  const earlier = goodput ? `${format.compact(goodput)} tokens a second when it last ran` : "";
   return [
     progress,
     tile(
@@ -292,11 +298,13 @@ function figures(job, { recent, copies }) {
       format.loss(recent.loss),
       recent.heldout_loss == null ? "nats" : `held-out ${format.loss(recent.heldout_loss)}`,
     ),
-    tile("Goodput", goodput ? format.compact(goodput) : "–", "tokens a second"),
+    isTraining
+      ? tile("Goodput", goodput ? format.compact(goodput) : "–", "tokens a second")
+      : tile("Goodput", "none now", earlier),
     tile(
       "Dropped",
       format.percent(recent.dropped_share),
-      `${format.percent(recent.rerouted_share)} rerouted, ${span}`,
+      `${format.plural(recent.dropped, "assignment")}, and ${format.percent(recent.rerouted_share)} rerouted, ${span}`,
       (recent.dropped_share > 0.01 || recent.rerouted_share > 0.05) && "warn",
     ),
     tile(

@@ -17,6 +17,10 @@ const channels = (name) => [1, 3, 5].map((at) => parseInt(colour(name).slice(at,
 const tintOf = (index) => colour(`series-${index % SERIES_COLOURS}`);
 
 export const middle = (point) => (point.first_step + point.last_step) / 2;
+const stepsOf = ({ first_step, last_step }) =>
+  first_step === last_step
+    ? `step ${format.count(last_step)}`
+    : `steps ${format.count(first_step)}–${format.count(last_step)}`;
 /** The names under `heldout_by_source` or `heldout_by_set`. */
 export const namesIn = (points, field) => [...new Set(points.flatMap((point) => Object.keys(point[field])))].sort();
 
@@ -37,12 +41,13 @@ export function swatch(index) {
 }
 
 /**
- * Lines, or with `stacked` areas. Each of `series` is { label, value(point), shown(point)?, faint?, dots? }, where
- * `shown` is for the legend. `floor` pins the bottom of the axis, `ceiling` is the least that its top may be, and
+ * Lines, or with `stacked` areas. Each of `series` is { label, value(point), shown(point)?, covered(point)?, faint?, dots? },
+ * where `shown` is for the legend, and `covered` has the steps of that figure. `summary` says what a point shows of several
+ * steps. `floor` pins the bottom of the axis, `ceiling` is the least that its top may be, and
  * `limit` draws a line. A plot with no floor can be switched to a logarithmic axis. On its linear one, the top is at most
  * `spread` times the bottom.
  */
-export function linePlot({ title, series, unit, floor, ceiling = 0, limit, spread, stacked }, zoom) {
+export function linePlot({ title, series, unit, floor, ceiling = 0, limit, spread, stacked, summary }, zoom) {
   const tint = (index) => tintOf(series[index].tint ?? index);
   const range = (_, low, high) =>
     floor == null
@@ -56,11 +61,14 @@ export function linePlot({ title, series, unit, floor, ceiling = 0, limit, sprea
     points: dots ? { show: true, size: 5, fill: tint(index) } : { show: (plot) => plot.data[0].length === 1 },
   }));
   const legend = (timeline, index) =>
-    series.map(({ label, value, shown = value, tint }, order) => {
+    series.map(({ label, value, shown = value, covered = (point) => point, tint }, order) => {
       const point =
         index == null ? timeline.points.findLast((point) => value(point) != null) : timeline.points[index];
-      const figure = element("b", point && shown(point) != null ? unit(shown(point)) : "–");
-      return element("span", swatch(tint ?? order), `${label} `, figure);
+      const hasFigure = point && shown(point) != null;
+      const figure = element("b", hasFigure ? unit(shown(point)) : "–");
+      const steps = hasFigure && stepsOf(covered(point));
+      const note = steps && steps !== stepsOf(timeline.points.at(index ?? -1)) ? ` (${steps})` : null;
+      return element("span", swatch(tint ?? order), `${label} `, figure, note);
     });
   const isLog = () => logSwitch?.ariaPressed === "true";
   const height = (value) => (!isLog() ? (value ?? null) : value > 0 ? Math.log10(value) : null);
@@ -77,6 +85,7 @@ export function linePlot({ title, series, unit, floor, ceiling = 0, limit, sprea
   const plot = frame(
     {
       title,
+      summary,
       control: logSwitch,
       unit: (tick) => unit(isLog() ? 10 ** tick : tick),
       range,
@@ -140,7 +149,7 @@ export function paint({ cells, shade }, rows) {
   return canvas;
 }
 
-function frame({ title, control, isHeat, unit, range, lines, columns, legend, overlay }, zoom) {
+function frame({ title, summary = "mean", control, isHeat, unit, range, lines, columns, legend, overlay }, zoom) {
   const [where, key, canvas] = [element("span.muted.push"), element("div.legend"), element("div.canvas")];
   const card = element(
     isHeat ? "section.card.plot.wide" : "section.card.plot",
@@ -152,10 +161,9 @@ function frame({ title, control, isHeat, unit, range, lines, columns, legend, ov
   const describe = (plot) => {
     if (!timeline) return;
     const point = timeline.points[plot.cursor.idx];
-    const steps =
-      point &&
-      (point.first_step === point.last_step ? [point.last_step] : [point.first_step, point.last_step]);
-    where.textContent = steps ? `step ${steps.map(format.count).join("–")}` : "";
+    const named = point ?? (!isHeat && timeline.points.at(-1));
+    const kind = named && named.first_step < named.last_step ? `${summary} of ` : "";
+    where.textContent = named ? kind + stepsOf(named) : "";
     show(key, legend(timeline, point ? plot.cursor.idx : null, plot.posToVal(plot.cursor.top, "y")));
   };
   const options = {
@@ -185,7 +193,7 @@ function frame({ title, control, isHeat, unit, range, lines, columns, legend, ov
     hooks: {
       setCursor: [describe],
       setSelect: [(plot) => zoomToSelection(plot, zoom)],
-      draw: [(plot) => timeline && drawOverlays(plot, timeline, overlay)],
+      draw: [(plot) => timeline && drawOverlays(plot, timeline, overlay, isHeat)],
     },
   };
   const plot = new uPlot(options, [[], ...lines.map(() => [])], canvas);
@@ -232,7 +240,7 @@ function zoomToSelection(plot, zoom) {
   if (to_step > from_step) zoom({ from_step, to_step });
 }
 
-function drawOverlays(plot, timeline, overlay) {
+function drawOverlays(plot, timeline, overlay, isHeat) {
   const { left, top, width, height } = plot.bbox;
   plot.ctx.save();
   plot.ctx.beginPath();
@@ -243,7 +251,8 @@ function drawOverlays(plot, timeline, overlay) {
     const x = plot.valToPos(step - 0.5, "x", true);
     dashedLine(plot.ctx, colour("warn"), [x, top], [x, top + height]);
   }
-  if (timeline.spike) drawSpike(plot, timeline.spike, timeline.to_step);
+  // On a heat map the red band would read as demand.
+  if (timeline.spike && !isHeat) drawSpike(plot, timeline.spike, timeline.to_step);
   if (timeline.parent) drawForkPoint(plot, timeline.parent);
   plot.ctx.restore();
 }

@@ -37,7 +37,8 @@ const HOST_COLUMNS = {
   "Failure domain": (host) => host.failure_domain,
   Kind: (host) => (host.spot ? "spot" : "stable"),
   Memory: (host) => format.bytes(host.memory_bytes),
-  Stored: (host) => format.bytes(host.stored_bytes),
+  // Nothing is known of a disk that this leader has yet to list.
+  Stored: (host) => format.bytes(host.disk_free_bytes == null ? null : host.stored_bytes),
   "Free disk": (host) => format.bytes(host.disk_free_bytes),
   Reason: (host) => host.reason,
 };

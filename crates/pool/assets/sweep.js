@@ -14,10 +14,12 @@ const lastEvaluated = (run) => run.evaluations.at(-1)?.step ?? 0;
 
 export function sweepPage(main, wake, user, name) {
   const [grid, list] = [element("div.plots"), element("div.card")];
-  main.append(element("h1", `Sweep ${name}`), grid, list);
+  const showAll = element("button", { hidden: true, onclick: () => zoom(null) }, "Show all steps");
+  main.append(element("div.row", element("h1", `Sweep ${name}`), showAll), grid, list);
   let [plot, plotted, range] = [null, null, null];
   function zoom(next) {
     range = next;
+    showAll.hidden = !range;
     wake();
   }
 

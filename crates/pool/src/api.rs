@@ -171,7 +171,7 @@ pub struct Recent {
     pub to_step: u64,
     /// Training loss of the last step.
     pub loss: f64,
-    /// The newest held-out loss among these steps.
+    /// The newest held-out loss, which may be of an earlier step.
     pub heldout_loss: Option<f64>,
     /// The same for each of `eval.sets`.
     #[serde(default)]

@@ -308,7 +308,7 @@ fn fork_command(folder: &Folder, saved: &JobSpec, edited: &JobSpec) -> String {
     )
 }
 
-fn for_shell(word: &str) -> String {
+pub(super) fn for_shell(word: &str) -> String {
     let is_plain = word.chars().all(|c| c.is_alphanumeric() || "-_./=+@,".contains(c));
     if is_plain { word.to_owned() } else { format!("'{}'", word.replace('\'', r"'\''")) }
 }
@@ -324,7 +324,7 @@ pub(super) fn check_free(lock: &ClusterLock, folder: &Folder) -> Outcome {
 
 /// Shows the progress of a job on the cluster that this command has started.
 pub(super) async fn follow(cluster: &mut Running, status: &JobStatus, output: Output) -> Outcome {
-    let client = client_of(cluster)?;
+    let (client, folder) = (client_of(cluster)?, cluster.folder.clone());
     let hosts = cluster.layout.settings.hosts;
     output.note(format_args!(
         "{} on {hosts} host{}, saving to {}\ndashboard: {}",
@@ -343,7 +343,7 @@ pub(super) async fn follow(cluster: &mut Running, status: &JobStatus, output: Ou
     }
     let has_archive = cluster.layout.settings.archive.is_some();
     let train = async {
-        let outcome = until_done(&client, None, status, output).await;
+        let outcome = until_done(&client, None, Some(folder.path()), status, output).await;
         let archived = if has_archive { archive_if_ended(&client, &status.id).await } else { Ok(()) };
         outcome.and(archived)
     };

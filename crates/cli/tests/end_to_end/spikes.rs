@@ -39,6 +39,16 @@ fn steps_with_manifests(workspace: &Workspace, job: &str) -> BTreeSet<u64> {
 }
 
 #[test]
+fn the_command_that_is_printed_after_a_spike_works() {
+    let workspace = workspace_with_junk();
+    let ended = workspace.try_run(&format!("run job.toml {ON_JUNK} --hosts 1 --dir pool"));
+    let (_, command) = ended.stderr.rsplit_once("To go back: trimtab ").unwrap();
+    let command = command.lines().next().unwrap();
+    assert!(workspace.ask("status small")["warnings"].to_string().contains(command));
+    assert_eq!(workspace.run(&command.replace(", ", ",").replace('\'', "")).len(), 160);
+}
+
+#[test]
 fn a_spike_is_shown_and_a_fork_of_the_step_that_was_kept_passes_over_its_batches() {
     let workspace = workspace_with_junk();
     workspace.run("cluster up --dir pool --hosts 3 --archive archive");

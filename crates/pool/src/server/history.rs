@@ -132,6 +132,16 @@ async fn recent_figures(
     {
         *kept_step = None;
     }
+    let every = view.submission.job.spec.eval.every;
+    let evaluated_step = view.saved_step.checked_div(every).unwrap_or(0) * every;
+    if let Some(recent) = recent.as_mut().filter(|it| it.heldout_loss.is_none() && evaluated_step > 0) {
+        let earlier = timeout(RECENT_TIMEOUT, read_steps(leader, view, evaluated_step, 1)).await;
+        // The other figures are shown without it, and not cached.
+        let Ok(Ok(earlier)) = earlier else { return Ok(Some(recent.clone())) };
+        for record in earlier {
+            (recent.heldout_loss, recent.heldout_by_set) = (record.heldout_loss, record.heldout_by_set);
+        }
+    }
     Ok(recent.inspect(|recent| server.recent.insert(view, recent)))
 }
 

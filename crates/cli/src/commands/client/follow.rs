@@ -3,6 +3,7 @@
 //! Invariant: a feed yields each saved step once and in order, whichever servers answer.
 
 use std::collections::VecDeque;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
@@ -13,6 +14,7 @@ use trimtab_pool::api::{
     Computing, FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery, by_id,
 };
 
+use super::for_folder;
 use super::table::percent;
 use crate::output::Output;
 use crate::session::Session;
@@ -102,6 +104,7 @@ impl Feed {
 pub async fn until_done(
     client: &Client,
     mut session: Option<&mut Session>,
+    folder: Option<&Path>,
     job: &JobStatus,
     output: Output,
 ) -> Outcome {
@@ -126,15 +129,15 @@ pub async fn until_done(
         progress.state(&page.job);
         progress.within_step(page.job.computing);
         if is_overflowing && !progress.has_warned && !page.job.state.has_ended() {
-            progress.warn(client, &job.id).await;
+            progress.warn(client, folder, &job.id).await;
         }
         latest = page.job;
     }
     progress.bar.finish_and_clear();
-    conclude(session.as_ref().map_or(client, |session| &session.client), &latest, output).await
+    conclude(session.as_ref().map_or(client, |session| &session.client), folder, &latest, output).await
 }
 
-async fn conclude(client: &Client, job: &JobStatus, output: Output) -> Outcome {
+async fn conclude(client: &Client, folder: Option<&Path>, job: &JobStatus, output: Output) -> Outcome {
     if !job.state.has_ended() {
         return Err(Failure::other(format!(
             "the `trimtab run` that had this folder has ended, so job {} waits with {} of {} steps saved; `trimtab cluster \
@@ -145,7 +148,7 @@ async fn conclude(client: &Client, job: &JobStatus, output: Output) -> Outcome {
     if job.state != JobState::Done {
         return Err(unfinished(job));
     }
-    let report = client.report(&job.id).await?;
+    let report = for_folder(client.report(&job.id).await?, folder);
     report.warnings.iter().for_each(|warning| output.note(format_args!("warning: {warning}")));
     let losses = report.recent.map(|recent| {
         let heldout = recent.heldout_loss.map(|loss| format!(", held-out loss {loss:.4}"));
@@ -250,9 +253,9 @@ impl Progress {
     }
 
     /// Passes on the pool's warnings while there is still time to act on them.
-    async fn warn(&mut self, client: &Client, job: &str) {
+    async fn warn(&mut self, client: &Client, folder: Option<&Path>, job: &str) {
         let report = client.with_timeout(Duration::ZERO).report(job).await;
-        for warning in report.map(|report| report.warnings).unwrap_or_default() {
+        for warning in report.map(|report| for_folder(report, folder).warnings).unwrap_or_default() {
             self.bar.suspend(|| self.output.note(format_args!("warning: {warning}")));
             self.has_warned = true;
         }

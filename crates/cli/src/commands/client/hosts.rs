@@ -35,7 +35,8 @@ fn row(host: HostStatus) -> [String; 10] {
         host.failure_domain.unwrap_or_else(dash),
         if host.spot { "spot" } else { "stable" }.to_owned(),
         size(host.memory_bytes),
-        size(Some(host.stored_bytes)),
+        // Nothing is known of a disk that this leader has yet to list.
+        size(host.disk_free_bytes.and(Some(host.stored_bytes))),
         size(host.disk_free_bytes),
         host.reason.unwrap_or_default(),
     ]

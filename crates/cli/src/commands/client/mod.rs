@@ -23,12 +23,13 @@ use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
 use trimtab_launcher::failure::{Failure, Outcome};
-use trimtab_pool::api::{ID_PREFIX, JobStatus, QueueEntry};
+use trimtab_pool::api::{ID_PREFIX, JobReport, JobStatus, QueueEntry};
 use trimtab_pool::{Client, ClientError};
 
 pub use self::archive::prepare_archive;
 pub use self::follow::until_done;
 pub use self::submit::{DryRun, JobFile, describe_estimate, note_engine};
+use super::run::for_shell;
 use crate::output::Output;
 use crate::session::{self, Session};
 
@@ -121,9 +122,20 @@ impl Pool {
 
     /// A command for the user to try next, on the same pool.
     fn suggest(&self, command: &str) -> String {
-        let dir = self.dir.as_ref().map(|dir| format!(" --dir {}", dir.display()));
-        format!("trimtab {command}{}", dir.unwrap_or_default())
+        format!("trimtab {command}{}", dir_flag(self.dir.as_deref()))
     }
+}
+
+fn dir_flag(folder: Option<&Path>) -> String {
+    folder.map(|it| format!(" --dir {}", for_shell(&it.to_string_lossy()))).unwrap_or_default()
+}
+
+/// Completes the command that a warning may end with, since a server does not know how it was reached.
+fn for_folder(mut report: JobReport, folder: Option<&Path>) -> JobReport {
+    for warning in report.warnings.iter_mut().filter(|warning| warning.contains(": trimtab ")) {
+        warning.push_str(&dir_flag(folder));
+    }
+    report
 }
 
 /// A stopped cluster answers commands, but its jobs only seem to be about to run.

@@ -6,11 +6,11 @@ use indicatif::{HumanBytes, HumanCount};
 use serde::Serialize;
 use trimtab_launcher::failure::Outcome;
 use trimtab_pool::ClientError;
-use trimtab_pool::api::{Copies, JobReport, JobStatus, Recent};
+use trimtab_pool::api::{Copies, JobReport, JobState, JobStatus, Recent};
 
 use super::follow::describe_computing;
 use super::table::percent;
-use super::{Target, note_if_stopped};
+use super::{Target, for_folder, note_if_stopped};
 use crate::output::Output;
 
 #[derive(Serialize)]
@@ -27,7 +27,7 @@ pub async fn run(target: Target, output: Output) -> Outcome {
     // The state matters most when things are broken, so the report is asked for only once.
     let report = session.client.with_timeout(Duration::ZERO).report(&job.id).await;
     let report = match report {
-        Ok(report) => Some(report),
+        Ok(report) => Some(for_folder(report, session.folder())),
         Err(ClientError::Refused { status: 403, .. }) => None,
         Err(error) => {
             output.note(format_args!("warning: no details: {error}"));
@@ -60,7 +60,8 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
         ));
     }
     if let Some(report) = report {
-        lines.extend(report.recent.iter().flat_map(recent_lines));
+        let is_training = job.state == JobState::Running && report.recovering.is_none();
+        lines.extend(report.recent.iter().flat_map(|recent| recent_lines(recent, is_training)));
         lines.extend(report.copies.iter().map(|copies| ("copies", describe_copies(copies))));
         lines.extend(report.copies.as_ref().and_then(describe_repair));
         lines.extend(report.recoveries.last().map(|last| {
@@ -124,7 +125,7 @@ fn describe_copies(copies: &Copies) -> String {
     }
 }
 
-fn recent_lines(recent: &Recent) -> Vec<(&'static str, String)> {
+fn recent_lines(recent: &Recent, is_training: bool) -> Vec<(&'static str, String)> {
     let window = format!("over steps {} to {}", recent.from_step, recent.to_step);
     let heldout = recent.heldout_loss.map(|loss| format!(", held out {loss:.4}")).unwrap_or_default();
     let by_layer: Vec<String> = recent.dropped_share_by_layer.iter().map(|&share| percent(share)).collect();
@@ -138,8 +139,11 @@ fn recent_lines(recent: &Recent) -> Vec<(&'static str, String)> {
     if recent.skipped_updates > 0 {
         lines.push(("", format!("{} outliers made no update {window}", recent.skipped_updates)));
     }
+    let when = if is_training { "" } else { " when it last ran" };
     lines.extend(
-        recent.tokens_per_second.map(|speed| ("speed", format!("{} tokens/s", HumanCount(speed as u64)))),
+        recent
+            .tokens_per_second
+            .map(|speed| ("speed", format!("{} tokens/s{when}", HumanCount(speed as u64)))),
     );
     lines.extend([
         ("balance", format!("the busiest host had {:.2}x the mean load {window}", recent.busiest_host)),

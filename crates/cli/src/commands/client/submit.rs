@@ -249,6 +249,7 @@ async fn submit(args: &Args, output: Output) -> Outcome {
     let job = session.client.submit(submission).await?;
     // The job is queued whatever becomes of this request.
     let report = session.client.with_timeout(std::time::Duration::ZERO).report(&job.id).await;
+    let report = report.map(|report| super::for_folder(report, session.folder()));
     report.iter().flat_map(|it| &it.warnings).for_each(|it| output.note(format_args!("warning: {it}")));
     note_engine(&spec, output);
     show_queued(session, &args.pool, &job, args.no_wait, output).await
@@ -298,7 +299,8 @@ pub(super) async fn show_queued(
         "{} is queued as {}. Ctrl-C leaves it running; to come back: {follow}",
         job.name, job.id
     ));
-    until_done(&session.client.clone(), Some(&mut session), job, output).await
+    let folder = session.folder().map(ToOwned::to_owned);
+    until_done(&session.client.clone(), Some(&mut session), folder.as_deref(), job, output).await
 }
 
 pub fn describe_estimate(estimate: &Estimate) -> String {
