@@ -194,6 +194,19 @@ fn hoarding_ends_with_the_limit_that_was_passed() {
 }
 
 #[test]
+#[should_panic(expected = "it held twice its limit")]
+fn shared_pages_that_are_no_longer_mapped_count_toward_the_limit() {
+    let source = "import mmap, time
+pieces = [mmap.mmap(-1, 16 << 20) for _ in range(32)]
+for piece in pieces:
+    piece.write(b'x' * len(piece))
+    piece.madvise(mmap.MADV_DONTNEED)
+time.sleep(2)
+assert all(piece[-1:] == b'x' for piece in pieces)";
+    assert_ne!(run(true, source).cause, Cause::Exited(0), "it held twice its limit");
+}
+
+#[test]
 fn a_crash_is_reported_with_the_end_of_a_flood_of_output() {
     let flood = "import ctypes, threading, time
 for _ in range(50): threading.Thread(target=time.sleep, args=[999], daemon=True).start()

@@ -66,3 +66,10 @@
 | [CL11](cl11-a-deletion-of-nothing.md) | `delete --force` of an unknown id succeeded if one reply was lost. |
 | [E27](e27-strangers-held-every-connection.md) | A stranger could use up a server's connections. |
 | [CT14](ct14-an-empty-lora-under-a-used-id.md) | Python answered a job with adapters with one that trained all weights. |
+| [RN16](rn16-a-command-without-its-folder.md) | The command that `run` printed after a spike did not work. |
+| [DB1, DB3, DB6](db1-db3-db6-old-figures-shown-as-current.md) | The dashboard showed old figures as current. |
+| [DB2, RN20, DB4, DB5, DB7](db2-rn20-db4-db5-db7-figures-under-another-name.md) | The dashboard showed figures under the wrong name. |
+| [DB8, DB10](db8-db10-small-faults-of-the-dashboard.md) | The dashboard lacked figures, and explained mistakes badly. |
+| [E25](e25-a-browser-sends-its-token.md) | A browser sends its token to whoever takes the port. |
+| [CT6, CT7, CT8, CT15](ct6-ct7-ct8-ct15-two-jobs-with-the-same-values.md) | A sweep mixed two jobs that had the same values. |
+| [CT9, OP1, OP3, OP4](ct9-op1-op3-op4-sweeps-across-releases-and-pools.md) | Sweeps went wrong across releases, pools and restores. |

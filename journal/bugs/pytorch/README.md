@@ -68,3 +68,4 @@
 | [Y19](y19-writes-that-are-not-recorded.md) | In a large model, `torch._foreach_mul_` on the experts was lost. |
 | [Y20](y20-terms-under-a-mask.md) | On chat data, a term of `add_loss` was trained with other weights than it was reported with. |
 | [CN1, CN2, CN3](cn1-cn2-cn3-tables-for-a-model.md) | Settings changed the tables that `model()` gets. |
+| [E28](e28-memory-of-no-process.md) | A job's code can hold memory that is not measured. |

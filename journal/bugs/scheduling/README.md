@@ -55,3 +55,6 @@
 | [Successor](a-successor-replaced-as-it-begins.md) | A successor was replaced just as it began, and the job restarted. |
 | [SV6, OR2](sv6-or2-a-resize-discards-steps.md) | Submitting a job again discarded all steps since its last save. |
 | [OR24](or24-a-join-discards-steps.md) | The first host of a second rack discarded all unsaved steps when it joined. |
+| [OR15](or15-a-new-spot-host-inherits-a-drain.md) | After a change of leader, a new spot host inherited an old drain. |
+| [DB9](db9-hosts-blamed-for-a-frozen-server.md) | A frozen server reported that its hosts were lost. |
+| [E26](e26-one-user-fills-the-disks.md) | One user's finished jobs left no room for another's. |

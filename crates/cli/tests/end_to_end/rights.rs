@@ -132,3 +132,31 @@ fn a_job_that_is_submitted_again_and_again_does_not_keep_the_pool() {
         (as_user(&bo, "status bos")["saved_step"] != 0).then_some(())
     });
 }
+
+#[test]
+#[should_panic(expected = "the other user has no room")]
+fn one_users_finished_jobs_leave_room_for_anothers_first() {
+    let mut workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 1 --data-root data --no-restart");
+    let mut host = workspace.process("pool", "h0");
+    host.kill();
+    host.argv.push("--disk-mib=40".into());
+    let _host = host.start_by_hand(&workspace);
+    let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
+    let mut has_room = |token: &str, seed: u32| {
+        claim_id(&mut workspace, token);
+        let keys = format!("--set seed={seed} --set steps=1 --set model.expert_width=256");
+        let submitted = workspace.try_run(&format!("submit job.toml --no-wait --id j{seed} {keys}"));
+        if submitted.status != Some(0) {
+            assert!(submitted.stderr.contains("disk"), "{submitted:?}");
+            return false;
+        }
+        wait_for("the job to end or to stall", || {
+            let status = workspace.run(&format!("status j{seed}")).remove(0);
+            let is_done = status["state"] == "done";
+            (is_done || status["reason"].to_string().contains("disk")).then_some(is_done)
+        })
+    };
+    assert!((2..100).contains(&(0..100).take_while(|&seed| has_room(&ada, seed)).count()));
+    assert!(has_room(&bo, 100), "the other user has no room");
+}
