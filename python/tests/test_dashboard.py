@@ -164,7 +164,7 @@ def test_a_frozen_server_and_a_lost_host_are_shown_as_such(pool, visit):
         eventually(lambda: all("lost the leading server" in log.read_text() for log in logs))
     finally:
         os.kill(pid_of(pool, "s0"), signal.SIGCONT)
-    expect(tab.get_by_role("cell", name="server stood still")).to_be_visible()
+    expect(tab.get_by_role("cell", name="the leading server")).to_be_visible()
     expect(tab.locator("main.stale")).to_have_count(0)
 
     os.kill(pid_of(pool, "h2"), signal.SIGKILL)

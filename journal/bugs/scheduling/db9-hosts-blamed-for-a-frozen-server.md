@@ -8,6 +8,6 @@
 
 **Fix.** A leader has several events a second, so it notices a gap of 3 s. If sessions end just after one, the cause names the server, and the recovery is timed from the start of the gap.
 
-**Test.** `test_a_frozen_server_and_a_lost_host_are_shown_as_such`.
+**Test.** `a_standstill_of_the_server_explains_only_the_next_loss`. A first version also blamed the server for a host that died just after the recovery.
 
 **Cost.** A host that really dies during the gap is not named in the cause. A server that is cut off still cannot tell that from the loss of all hosts.

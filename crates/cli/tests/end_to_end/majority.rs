@@ -64,7 +64,11 @@ fn a_second_store_confirms_nothing_while_the_first_still_counts_a_restarted_host
         }
     });
     let start_host = |server: &str| {
-        let change = |word: &String| if word == old.flag("--listen") { server.into() } else { word.clone() };
+        let change = |word: &String| match word {
+            it if it == old.flag("--listen") => server.into(),
+            it if *it == host.address => format!("127.0.0.1:{}", crate::support::reserved_port()),
+            it => it.clone(),
+        };
         let argv = host.argv.iter().map(change).chain(["--heartbeat-timeout=20".into()]).collect();
         Process { argv, ..host.clone() }.start_by_hand(&workspace)
     };
@@ -85,7 +89,10 @@ fn a_second_store_confirms_nothing_while_the_first_still_counts_a_restarted_host
     wait_for("the new server", || std::net::TcpStream::connect(&api).ok());
     drop(cut_off);
     let _restarted = start_host(&control);
-    wait_until("the revocation", || status_of(&api, "DELETE", "/v1/users/ada", &admin, "") == 204);
+    // An attempt that got 503 may have taken effect.
+    wait_until("the revocation", || {
+        [204, 404].contains(&status_of(&api, "DELETE", "/v1/users/ada", &admin, ""))
+    });
     assert_eq!(ask_old(), 503);
 }
 

@@ -142,10 +142,13 @@ fn one_users_finished_jobs_leave_room_for_anothers_first() {
     host.kill();
     host.argv.push("--disk-mib=40".into());
     let _host = host.start_by_hand(&workspace);
+    wait_for("the host", || workspace.ask("hosts")["disk_free_bytes"].as_u64().filter(|&it| it <= 40 << 20));
     let [ada, bo] = ["ada", "bo"].map(|name| add_user(&workspace, name));
     let mut has_room = |token: &str, seed: u32| {
         claim_id(&mut workspace, token);
-        let keys = format!("--set seed={seed} --set steps=1 --set model.expert_width=256");
+        let keys = format!(
+            "--hosts 1 --set save.copies=1 --set seed={seed} --set steps=1 --set model.expert_width=256"
+        );
         let submitted = workspace.try_run(&format!("submit job.toml --no-wait --id j{seed} {keys}"));
         if submitted.status != Some(0) {
             assert!(submitted.stderr.contains("disk"), "{submitted:?}");

@@ -323,3 +323,15 @@ fn jobs_that_share_a_pool_all_run_throughout_its_upgrade() {
     let counts = hosts_during_an_upgrade(&[(1, 4), (1, 4)]);
     assert!(counts.iter().all(|hosts| !hosts.contains(&0) && hosts.iter().sum::<usize>() >= 5), "{counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_standstill_of_the_server_explains_only_the_next_loss() {
+    let state = &mut pool();
+    state.has_taken_over = true;
+    tokio::time::advance(std::time::Duration::from_secs(32)).await;
+    state.handle(Event::Left(&host("a"), 0, Instant::now()));
+    for cause in ["the leading server stood still for 32 s", "host a was lost"] {
+        state.conclude(&job(), None, Ending::Lost(vec![host("a")]));
+        assert_eq!(state.job(&job()).live.interruption.take().unwrap().cause, cause);
+    }
+}
