@@ -101,12 +101,13 @@ impl State {
     /// The same for those that left before this term began. One that no leader saw go is taken to have gone just then.
     pub fn end_inherited_spot_drains(&mut self) {
         let now_ms = self.unix_ms(Instant::now());
-        let is_forgotten = |_: &HostId, went_at_ms: &mut Option<u64>| {
-            let went_at_ms = went_at_ms.unwrap_or(u64::MAX).min(self.began_ms);
-            Duration::from_millis(now_ms - went_at_ms) >= SPOT_HOSTS_REMEMBERED_FOR
-        };
-        for (id, _) in Vec::from_iter(self.register.inherited_spot_drains.extract_if(.., is_forgotten)) {
-            self.end_spot_drain(&id);
+        for (id, went_at_ms) in std::mem::take(&mut self.register.inherited_spot_drains) {
+            let away_ms = now_ms - went_at_ms.unwrap_or(u64::MAX).min(self.began_ms);
+            if Duration::from_millis(away_ms) >= SPOT_HOSTS_REMEMBERED_FOR {
+                self.end_spot_drain(&id);
+            } else {
+                self.register.inherited_spot_drains.insert(id, went_at_ms);
+            }
         }
     }
 
