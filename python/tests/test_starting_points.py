@@ -258,3 +258,16 @@ def test_a_rope_that_follows_the_length_trains_beyond_its_first_context(
     )
     assert job.wait(timeout=600).steps().loss.iloc[0] == pytest.approx(float(loss), rel=1e-5)
     assert job.load()[0].config.rope_parameters["rope_type"] == kind
+
+
+@pytest.mark.parametrize("code", [None, "transformers:auto"])
+def test_adapters_are_submitted_again_once_their_folder_is_gone(cluster, root, keys, code):
+    name = "stock" if code else "built-in"
+    job = keys | {
+        "init.path": shutil.copytree(root / "models/qwen", root / name),
+        "lora": {},
+        "model.code": code,
+    }
+    digest = cluster.submit(job, id=name).wait(timeout=600).status().digest
+    shutil.rmtree(root / name)
+    assert cluster.submit(job | {"save.every": 5}, id=name).status().digest == digest

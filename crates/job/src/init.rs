@@ -35,18 +35,18 @@ impl JobSpec {
     pub(crate) fn bind_init(&mut self, data: &Dataset, earlier: Option<&Self>) -> Result<(), JobError> {
         self.base = self.base.take().or_else(|| earlier?.base.clone());
         let Some(init) = &self.init else { return Ok(()) };
-        let is_admitted = earlier.is_some_and(|spec| spec.init.is_some());
-        let folder = init.open(self, data.vocab(), data.opener())?;
-        let init = init.bind(self, &folder, data, is_admitted)?;
-        if !is_admitted {
+        let folder = init.open(self, data.vocab(), data.opener());
+        let (init, usual) = if let Some(earlier) = earlier.filter(|spec| spec.init.is_some()) {
+            let bound = folder.and_then(|folder| init.bind(self, &folder, data, true));
+            (bound.or_else(|error| init.as_it_was(earlier, error))?, earlier.model.frozen_in_f32)
+        } else {
+            let folder = folder?;
+            let init = init.bind(self, &folder, data, false)?;
             let mut base = BaseModel::read(&folder, data.special_tokens().chat_template.is_some())?;
             let (path, rope_theta) = (init.path.clone(), self.model.rope_theta);
             base.adapted = self.lora.is_some().then_some(AdaptedFolder { path, rope_theta });
             self.base = Some(base);
-        }
-        let usual = match earlier.filter(|_| is_admitted) {
-            Some(earlier) => earlier.model.frozen_in_f32,
-            None => self.frozen_weights_that_need_f32(&folder, data.vocab())?,
+            (init, self.frozen_weights_that_need_f32(&folder, data.vocab())?)
         };
         // A value that means what the usual one does is also written like it.
         self.model.frozen_in_f32 =

@@ -78,7 +78,7 @@ fn is_for_the_built_in_engine(config: &Json) -> bool {
 }
 
 /// The length of sequences is the job's own.
-fn built_in_keys(config: &Json) -> Result<Table, JobError> {
+pub(crate) fn built_in_keys(config: &Json) -> Result<Table, JobError> {
     let (model, vocab) = hugging_face::parse_config(config)
         .map_err(|error| JobError::key("init.path", format!("cannot be used: {error}")))?;
     let mut keys =

@@ -24,6 +24,7 @@ mod init_tokenizer;
 mod job;
 mod key_order;
 mod limits;
+mod lost_folder;
 mod model;
 mod numerics;
 mod own_model;

@@ -17,3 +17,4 @@
 | [N1234](n1234-two-digests-of-one-data-set.md) | After the fix of N1127, two versions computed different digests of one data set. |
 | [N1240](n1240-a-new-client-and-an-old-pool.md) | A job that a new client gave to an old pool could stall for good after the upgrade. |
 | [UP9, MD7](up9-md7-a-removed-key.md) | A job file with a key removed was taken for the job that had it. |
+| [UP4, MD1, CL9, AR10](up4-md1-cl9-ar10-a-job-needed-its-folder.md) | A job could not be resumed or changed once its `init.path` was gone. |

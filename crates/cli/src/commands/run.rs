@@ -104,6 +104,9 @@ pub(super) async fn past_deleted_ids(
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
+    if let Some(earlier) = recorded_in(args.dir.as_deref(), &args.job.name()?)? {
+        args.job.go_on_with(&earlier.job.spec)?;
+    }
     if let Some(name) = args.job.hub_name()? {
         args.job.fetch(&name, output)?;
     }

@@ -26,6 +26,7 @@ mod late_orders;
 mod launchers;
 mod logs;
 mod lost_data;
+mod lost_folder;
 mod machines;
 mod majority;
 mod old_version;

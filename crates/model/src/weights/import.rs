@@ -557,6 +557,9 @@ fn unreadable(path: &Path) -> impl Fn(io::Error) -> FolderError {
         io::ErrorKind::HostUnreachable => {
             FolderError { is_outage: true, ..FolderError::new(path, format!("cannot be read ({error})")) }
         }
-        _ => FolderError::new(path, format!("cannot be read ({error}); use a folder from `trimtab export`")),
+        kind => FolderError {
+            is_missing: kind == io::ErrorKind::NotFound,
+            ..FolderError::new(path, format!("cannot be read ({error}); use a folder from `trimtab export`"))
+        },
     }
 }

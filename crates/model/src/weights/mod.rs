@@ -39,11 +39,13 @@ pub struct FolderError {
     problem: String,
     /// Whether the server that has the folder is down.
     pub is_outage: bool,
+    /// Whether a file that it needs is not there.
+    pub is_missing: bool,
 }
 
 impl FolderError {
     fn new(path: &Path, problem: impl Into<String>) -> Self {
-        Self { path: path.to_owned(), problem: problem.into(), is_outage: false }
+        Self { path: path.to_owned(), problem: problem.into(), is_outage: false, is_missing: false }
     }
 }
 

@@ -41,7 +41,9 @@ pub(super) fn admit(
     check_may_submit(server, caller)?;
     // `Leader::submit` checks that a job with this id is the same job, and lets no submission create a fork.
     let known_id = id.as_ref().and_then(|id| leader.uid_of(id).ok());
-    let mut spec = parse(&server.data_roots, &job_file)?;
+    let earlier = known_id.as_ref().and_then(|id| leader.job(id).ok());
+    let own = earlier.as_ref().filter(|view| caller.must_own(&view.submission.user).is_ok());
+    let mut spec = parse_again(&server.data_roots, &job_file, own.map(|view| &view.submission.job.spec))?;
     if spec.fork.is_some() && known_id.as_ref().is_none_or(|id| leader.is_unused(id)) {
         leader.check_informed()?;
         if !known_id.is_some_and(|id| leader.has_steps_without_a_job(&id)) {
@@ -53,7 +55,6 @@ pub(super) fn admit(
     let code = code.map(Code::try_from).transpose().map_err(ApiError::invalid)?;
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;
     let upload = code.map(|code| Upload { code, is_trusted: caller.role == Role::Admin });
-    let earlier = id.and_then(|id| leader.job(&leader.uid_of(&id).ok()?).ok());
     // The checks that follow would tell something of that job.
     if let Some(view) = earlier.as_ref().filter(|view| caller.must_own(&view.submission.user).is_err()) {
         return Err(ApiError::conflict(format!(
@@ -71,6 +72,9 @@ pub(super) fn admit(
     }
     let checked = data_of_its_sweep(leader, caller, &spec);
     let (job, data) = bind(&server.data_roots, spec, upload, earlier, &checked)?;
+    if view.is_some_and(|view| view.saved_step == 0) {
+        job.spec.check_has_its_folder(job.vocab, data.opener())?;
+    }
     check_fits(leader, &job, view)?;
     let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
     let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
@@ -100,7 +104,9 @@ fn bind(
     spec.find_eval_sets(|key, path| {
         open_checked(roots, key, path, earlier, &[]).map(|set| set.path().to_owned())
     })?;
-    if let Some(path) = spec.init.as_mut().map(|init| &mut init.path) {
+    // The folder that a job is bound to may be gone.
+    let bound = earlier.and_then(|job| job.spec.init.as_ref()).map(|init| &init.path);
+    if let Some(path) = spec.init.as_mut().map(|init| &mut init.path).filter(|path| Some(&**path) != bound) {
         *path = resolve(roots, "init.path", path)?;
         if is_private(&path.canonicalize().unwrap_or_default()) {
             return Err(ApiError::forbidden("`init.path` holds the initial weights of another job"));
@@ -113,8 +119,13 @@ fn bind(
 
 /// Parses a submitted job file, with the keys that it leaves to its `init.path`.
 pub(super) fn parse(roots: &DataRoots, job_file: &str) -> Result<JobSpec, ApiError> {
+    parse_again(roots, job_file, None)
+}
+
+fn parse_again(roots: &DataRoots, job_file: &str, earlier: Option<&JobSpec>) -> Result<JobSpec, ApiError> {
     let find = |named: &Path| resolve(roots, "init.path", named).ok();
-    Ok(JobSpec::parse_with_folder(job_file, &[], &roots.opener(), find)?)
+    let settings = earlier.and_then(|it| it.settings_for_a_lost_folder(job_file, &[], &roots.opener(), find));
+    Ok(JobSpec::parse_with_folder(job_file, &settings.unwrap_or_default(), &roots.opener(), find)?)
 }
 
 /// Binds the job file of an archived job that has lost its indices. Its manifests will tell whether it is the right one.

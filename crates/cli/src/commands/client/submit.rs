@@ -40,6 +40,9 @@ pub struct JobFile {
     /// The override of an `init.path` that has been fetched from the hub.
     #[arg(skip)]
     fetched: OnceLock<String>,
+    /// The overrides that stand in for a folder at `init.path` which is gone.
+    #[arg(skip)]
+    of_lost_folder: OnceLock<Vec<String>>,
 }
 
 impl JobFile {
@@ -84,7 +87,19 @@ impl JobFile {
 
     fn overrides(&self) -> Vec<String> {
         let hosts = self.hosts.map(|hosts| format!("hosts={hosts}"));
-        self.sets.iter().chain(&hosts).chain(self.fetched.get()).cloned().collect()
+        let of_folder = self.of_lost_folder.get().into_iter().flatten().chain(self.fetched.get());
+        self.sets.iter().chain(&hosts).chain(of_folder).cloned().collect()
+    }
+
+    pub fn name(&self) -> Outcome<String> {
+        JobSpec::name_in(self.text()?, &self.overrides()).bad_input()
+    }
+
+    /// Lets the file go on with the `earlier` job, although the folder from which that began may be gone.
+    pub fn go_on_with(&self, earlier: &JobSpec) -> Outcome {
+        let settings = earlier.settings_for_a_lost_folder_in(&self.path, self.text()?, &self.overrides());
+        self.of_lost_folder.get_or_init(|| settings.unwrap_or_default());
+        Ok(())
     }
 
     /// The job's `init.path`, if that is no folder here and could be a model's name on the hub.
@@ -221,6 +236,17 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
+    // The server knows the keys of a lost folder, but a class of transformers is built here.
+    let folder = JobSpec::init_path_of_file(&args.job.path, args.job.text()?, &args.job.overrides());
+    if let (Some(id), Ok(Some(_))) =
+        (&args.id, folder.map(|it| it.filter(|it| !it.join("config.json").exists())))
+        && let Ok(session) = args.pool.connect().await
+        && let Ok(report) = session.client.report(&trimtab_pool::api::by_id(id)).await
+        && let Ok(earlier) = JobSpec::parse_saved(&report.job_file)
+        && earlier.model.code.is_some()
+    {
+        args.job.go_on_with(&earlier)?;
+    }
     args.job.or_from_the_hub(output, async || submit(&args, output).await).await
 }
 
