@@ -5,7 +5,7 @@
 
 use trimtab_launcher::cluster::{ClusterLock, Folder, Layout, Lifetime, Role, Running};
 use trimtab_launcher::failure::{Failure, Outcome};
-use trimtab_pool::api::{FORK_NEEDS_HOSTS, ForkRequest, JobState, JobStatus, QueueEntry, by_id};
+use trimtab_pool::api::{FORK_NEEDS_HOSTS, ForkRequest, ID_PREFIX, JobState, JobStatus, QueueEntry, by_id};
 use trimtab_pool::{Client, ClientError};
 
 use super::submit::show_queued;
@@ -44,7 +44,9 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let pool = Pool { dir: args.parent.dir()? };
     let mut session = session::connect(pool.dir.as_deref()).await?;
     let parent = args.parent.find_step(&session.client, args.step).await;
-    if parent.as_ref().is_err_and(|failure| !matches!(failure, Failure::BadInput(_))) {
+    if let Err(Failure::BadInput(error) | Failure::Other(error)) = &parent
+        && !matches!(error.downcast_ref(), Some(ClientError::Refused { status: 404, .. }))
+    {
         return parent.map(drop);
     }
     let folder = pool.dir.as_deref().map(Folder::at).transpose()?;
@@ -77,12 +79,12 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         let Ok(parent) = &parent else {
             // A fork outlives its parent, and the server knows which request has made it.
             let ids = match &args.id {
-                Some(id) => vec![id.clone()],
+                Some(id) if client.status(&by_id(id)).await.is_ok() => vec![id.clone()],
                 None if run_folder.is_some() => made().await?.map(|(job, _)| job.id).collect(),
-                None => Vec::new(),
+                _ => Vec::new(),
             };
             for id in ids {
-                match client.fork(&args.parent.job, request(Some(id))).await {
+                match client.fork(args.parent.job.trim_start_matches(ID_PREFIX), request(Some(id))).await {
                     Err(ClientError::Refused { status: 404, .. }) => {}
                     answer => return answer.map(Some),
                 }
