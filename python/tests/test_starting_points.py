@@ -261,11 +261,11 @@ def test_a_rope_that_follows_the_length_trains_beyond_its_first_context(
 
 
 @pytest.mark.parametrize("code", [None, "transformers:auto"])
-def test_adapters_are_submitted_again_once_their_folder_is_gone(cluster, root, keys, code):
+def test_a_job_is_submitted_again_once_its_folder_is_gone(cluster, root, keys, code):
     name = "stock" if code else "built-in"
     job = keys | {
         "init.path": shutil.copytree(root / "models/qwen", root / name),
-        "lora": {},
+        "lora": None if code else {},
         "model.code": code,
     }
     digest = cluster.submit(job, id=name).wait(timeout=600).status().digest

@@ -8,6 +8,6 @@
 
 **Fix.** If a file of that very folder is missing, the job's own keys and digest stand in for it. A folder that is there is still read, so replaced weights are refused.
 
-**Test.** `a_job_is_resumed_and_changed_without_its_folder_and_other_weights_are_still_refused` and `test_adapters_are_submitted_again_once_their_folder_is_gone`.
+**Test.** `a_job_is_resumed_and_changed_without_its_folder_and_other_weights_are_still_refused` and `test_a_job_is_submitted_again_once_its_folder_is_gone`.
 
 **Cost.** `submit --id` asks the pool once more if it does not see the folder. While the folder is gone, removing `model.init_std` from the file goes unnoticed, since the folder could have had that value.
