@@ -34,13 +34,34 @@ model.code = "code"
 model.seq_len = 16
 model.args = { layers = 1, hidden = 8, width = 8, experts = 4 }
 """
-SHAPES = {
+# Release 1e2aad9c gives these other bits on several hosts than on one: in step 1, or with `TINY` in step 2.
+SHARED = """
+optimizer.eps = 1e-15
+model = {{ hidden = 16, layers = 6, seq_len = 16, experts = 4, expert_width = 8, shared_experts = 1, router_projection = false, init_std = {} }}
+"""
+TINY = SHARED.format(0.0001) + "optimizer.lr = 0.3\noptimizer.warmup_steps = 1\nnumerics.tiny_gradients = false\nseed = 1\n"
+PIPELINE = "parallelism = { pipeline_stages = 2, microbatch_tokens = 32 }\n"
+SPLIT_BOUNDS = {
+    "split": SHARED.format(0.5) + "hosts = 2\nsave.every = 6\nsteps = 6",
+    "split-pipeline": SHARED.format(0.5) + PIPELINE + "hosts = 3\nseed = 3\nsteps = 1",
+}
+# The pool is stopped within its slow fourth step, so its third is still a gradient log. The tests lack a host for it to go on.
+LOGGED = TINY + """hosts = 6
+min_hosts = 6
+steps = 5
+save.snapshot_every = 4
+"""
+RAMP = "[{ from_step = 1, tokens = 256 }, { from_step = 4, tokens = 4194304 }]"
+SHAPES = SPLIT_BOUNDS | {
     "done": NATIVE + 'hosts = 2\nbalance.overflow = "drop"\nsteps = 9',
     "archived": NATIVE + "hosts = 3\nsave.copies = 3\nseed = 2\nsteps = 8",
     "paused": NATIVE + "hosts = 3\nsave.snapshot_every = 4\nsteps = 100000",
     "cancelled": NATIVE + 'hosts = 2\nsave.every = 3\noptimizer.kind = "muon"\nsteps = 100000',
     "torch": OWN + "hosts = 2\nsteps = 100000",
+    "spot": NATIVE + "hosts = 7\nseed = 3\nsteps = 7",
+    "adapters": 'init.path = "{home}/data/base"\nmodel.seq_len = 16\nlora.rank = 2\nhosts = 2\nsteps = 100000',
 }
+SWEEP = ["--vary=optimizer.lr=0.01,0.003", "--set=name=rates", "--set=steps=6"]
 
 
 def home_of(release):
@@ -109,6 +130,11 @@ class Pool:
         rows = self("drops", job, *flags)
         return {"count": len(rows), "digest": digest_of(json.dumps(rows, sort_keys=True).encode())}
 
+    def adapter(self, job):
+        with tempfile.TemporaryDirectory(dir=self.folder) as out:
+            self("export", job, out, "--adapter")
+            return digest_of(Path(out, "adapter_model.safetensors").read_bytes())
+
     def view(self, job):
         status = self("status", job)[0]
         return {key: status.get(key) for key in ("name", "user", "saved_step", "digest", "parent")} | {
@@ -116,7 +142,7 @@ class Pool:
             "drops": self.drops(job),
             "rerouted": self.drops(job, "--rerouted"),
             "weights": self.weights(job),
-            "kept weights": self.weights(job, f"--step={KEPT_STEP}"),
+            "kept weights": self.weights(job, f"--step={min(KEPT_STEP, status['saved_step'])}"),
         }
 
     def digests_until(self, job, step):
@@ -139,20 +165,25 @@ def prepare_data(program, home):
 
 
 def write_job(job, folder, home):
-    (folder / "job.toml").write_text(f'name = "{job}"\ndata.path = "{home}/data"{JOB}{SHAPES[job]}')
+    shape = (SHAPES | {"logged": LOGGED})[job].replace("{home}", str(home))
+    (folder / "job.toml").write_text(f'name = "{job}"\ndata.path = "{home}/data"{JOB}{shape}')
     return folder / "job.toml"
 
 
 def fill(pool):
     """Returns what the pool then answers."""
     shutil.copytree(HERE.parents[1] / "examples/models/handwritten", pool.folder / "code")
-    for job in SHAPES:
+    for job, shape in SHAPES.items():
+        if job == "adapters":
+            pool("export", "done", "data/base")
         pool("submit", write_job(job, pool.folder, pool.folder), f"--id={job}", "--no-wait")
-        if job in ("done", "archived"):
+        if "100000" not in shape:
             pool.await_status(job, lambda status: status["state"] == "done")
         else:
             pool.stop_after(job, KEPT_STEP + 3, "cancel" if job == "cancelled" else "pause")
+    pool("sweep", write_job("done", pool.folder, pool.folder), *SWEEP)
     jobs = [*SHAPES, pool.fork("done")]
+    jobs += [job["id"] for job in pool("queue") if job["id"] not in jobs]
     for job in jobs:
         pool("archive", job)
     views = {job: pool.view(job) for job in jobs}
@@ -162,18 +193,22 @@ def fill(pool):
     pool("user", "revoke", "revoked")
     states = {job["id"]: job["state"] for job in pool("queue")}
     logs = {job: pool("logs", job) for job in states}
-    return {"views": views, "states": states, "logs": logs, "tokens": tokens, "users": pool("user", "list")}
+    pool("submit", write_job("logged", pool.folder, pool.folder), f"--set=tokens_per_step={RAMP}", "--id=logged", "--no-wait")
+    pool.await_status("logged", lambda status: status["saved_step"] == 3)
+    answers = {"views": views, "states": states, "logs": logs, "tokens": tokens, "users": pool("user", "list")}
+    return answers | {"adapter": pool.adapter("adapters"), "sweep": pool("sweep", "show", "rates"), "logged": pool.view("logged")}
 
 
 def go_on(pool, views):
     """Returns the digests with which the release itself continues the stored jobs."""
     digests = {}
-    for job in "paused", "torch":
+    pool("cancel", "logged")
+    for job in "paused", "torch", "adapters":
         last = views[job]["saved_step"] + FURTHER_STEPS
         pool("resume", job)
         pool.stop_after(job, last)
         digests[job] = pool.digests_until(job, last)
-    for job in "paused", "cancelled", "torch":
+    for job in "paused", "cancelled", "torch", "split":
         fork = pool.fork(job)
         digests[fork] = pool.digests_until(fork, KEPT_STEP + FURTHER_STEPS)
     return digests
@@ -183,7 +218,7 @@ def make(release, program):
     home = home_of(release)
     home.mkdir()
     prepare_data(program, home)
-    pool, stored = Pool(program, home, home / "data", "--store=etcd"), home / "stored"
+    pool, stored = Pool(program, home, home / "data", "--store=etcd", "--spot=3"), home / "stored"
     with pool:
         answers = fill(pool)
     stored.mkdir()

@@ -11,16 +11,18 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from make_old_pool import FURTHER_STEPS, HERE, KEPT_STEP, Pool, home_of, torch_platform, write_job
+from make_old_pool import FURTHER_STEPS, HERE, KEPT_STEP, RAMP, SPLIT_BOUNDS, SWEEP, Pool, home_of, torch_platform, write_job
 
 from trimtab._program import find_program
 
 # A job of other arithmetic never resumes, and goes on as a fork.
-HAS_TODAYS_ARITHMETIC = {"4fcd48e": False, "14289529": True}
+HAS_TODAYS_ARITHMETIC = {"4fcd48e": False, "14289529": True, "1e2aad9c": True}
 # These go on only with `torch.allow_weaker_guard`.
 NEEDS_CONSENT = {("4fcd48e", "torch")}
 # What CHANGELOG.md asks of the first start.
-UPGRADE_FLAGS = {"4fcd48e": [], "14289529": []}
+UPGRADE_FLAGS = {"4fcd48e": [], "14289529": [], "1e2aad9c": []}
+# One of its three spot hosts does not come back.
+POOL_FLAGS = {"1e2aad9c": ["--spot=2"]}
 
 each_release = pytest.mark.parametrize("release", HAS_TODAYS_ARITHMETIC)
 
@@ -37,7 +39,7 @@ def unpack(release, folder):
     # A moved pool keeps etcd's ports, and tests run side by side.
     layout = folder / "cluster/control/layout.json"
     layout.write_text(json.dumps(json.loads(layout.read_text()) | {"ports": {}}))
-    pool = Pool(Path(find_program()).absolute(), folder, home / "data", *UPGRADE_FLAGS[release])
+    pool = Pool(Path(find_program()).absolute(), folder, home / "data", *UPGRADE_FLAGS[release], *POOL_FLAGS.get(release, []))
     return pool, json.loads((folder / "answers.json").read_text())
 
 
@@ -87,10 +89,11 @@ def assert_is_whole(pool, release, answers):
     for job, state in answers["states"].items():
         assert_reads_as_before(pool, release, answers, job)
         assert pool("status", job)[0]["state"] == state
-    assert [job["id"] for job in pool("queue")] == list(answers["states"])
+    assert [job["id"] for job in pool("queue")] == [*answers["states"], *answers.keys() & {"logged"}]
     assert_includes(pool("user", "list"), answers["users"])
     assert [status_for(pool, answers["tokens"][user]) for user in ("kept", "revoked")] == [200, 401]
-    assert [host["state"].startswith("drain") for host in pool("hosts")] == [False, False, False, True]
+    stable = [host for host in pool("hosts") if not host["spot"]]
+    assert [host["state"].startswith("drain") for host in stable] == [False, False, False, True]
 
 
 def assert_resumes(pool, release, answers, job):
@@ -142,6 +145,47 @@ def test_it_opens_whole_and_its_jobs_go_on(release, tmp_path):
         assert_includes(pool.view("again"), answers["views"]["archived"])
 
 
+def test_its_adapters_and_its_sweep_go_on_and_their_job_files_change_nothing(tmp_path):
+    release = "1e2aad9c"
+    pool, answers = unpack(release, tmp_path)
+    lose_the_store(tmp_path)
+    with pool:
+        assert pool.adapter("adapters") == answers["adapter"]
+        pool("sweep", write_job("done", tmp_path, home_of(release)), *SWEEP)
+        for job in "adapters", "spot", *SPLIT_BOUNDS:
+            pool("submit", write_job(job, tmp_path, home_of(release)), f"--id={job}", "--no-wait")
+        assert_includes(pool("sweep", "show", "rates"), answers["sweep"])
+        states = {job["id"]: job["state"] for job in pool("queue") if job["id"] != "logged"}
+        assert states == answers["states"]
+        assert_resumes(pool, release, answers, "adapters")
+
+
+def test_steps_whose_bounds_were_split_are_verified_though_new_jobs_get_other_bits(tmp_path):
+    release = "1e2aad9c"
+    pool, answers = unpack(release, tmp_path)
+    lose_the_store(tmp_path)
+    with pool:
+        for job in SPLIT_BOUNDS:
+            pool("submit", write_job(job, tmp_path, home_of(release)), f"--id={job}-again")
+            assert pool("status", f"{job}-again")[0]["digest"] != answers["views"][job]["digest"]
+            assert_reads_as_before(pool, release, answers, job)
+        assert_forks(pool, release, answers, "split")
+
+
+def test_a_gradient_log_with_a_step_whose_bounds_were_split_is_replayed(tmp_path):
+    release = "1e2aad9c"
+    pool, answers = unpack(release, tmp_path)
+    lose_the_store(tmp_path)
+    answers["views"]["logged"] = answers["logged"]
+    with pool:
+        assert_reads_as_before(pool, release, answers, "logged")
+        changes = [f"--set={it}" for it in (f"tokens_per_step={RAMP}", "hosts=2", "min_hosts=2")]
+        pool("submit", write_job("logged", tmp_path, home_of(release)), *changes, "--id=again", "--no-wait")
+        pool.stop_after("again", 3, "cancel")
+        again, stored = pool.digests_until("again", 2), pool.digests_until("logged", 2)
+        assert again[0] == stored[0] and again[1] != stored[1]
+
+
 @each_release
 def test_it_opens_whole_without_its_store(release, tmp_path):
     pool, answers = unpack(release, tmp_path)
@@ -158,7 +202,11 @@ def test_a_new_pool_restores_every_job_from_its_archive(release, tmp_path):
     with pool:
         for job in answers["views"]:
             pool("restore", job)
-            assert_reads_as_before(pool, release, answers, job)
+            if job == "split":
+                # It has saved only once, so there is no earlier step to compute it from.
+                assert_includes(pool.view(job), answers["views"][job])
+            else:
+                assert_reads_as_before(pool, release, answers, job)
         assert_forks(pool, release, answers, "paused")
         assert_resumes(pool, release, answers, "paused")
 
@@ -181,7 +229,7 @@ def test_its_archive_takes_later_steps_and_is_whole_after_a_prune(release, tmp_p
             assert_includes(pool.view(job), answers["views"][job])
 
 
-@each_release
+@pytest.mark.parametrize("release", ["4fcd48e", "14289529"])
 def test_steps_that_hold_no_job_file_get_their_job_back_when_it_is_submitted_again(release, tmp_path):
     pool, answers = unpack(release, tmp_path)
     lose_the_store(tmp_path)

@@ -31,7 +31,8 @@ pub(crate) async fn loadable(
     inventory: &Inventory,
 ) -> Result<Manifest, String> {
     let manifest = read_manifest(inventory, id).await?;
-    if manifest.numerics != NUMERICS_VERSION {
+    // A job that its guard stops is failed by its driver, which a blocked job never gets.
+    if manifest.numerics != NUMERICS_VERSION && job.spec.check_guard().is_ok() {
         return Err(format!(
             "step {} was computed with arithmetic version {} and this trimtab has {NUMERICS_VERSION}, which gives \
              other bits; go on with the older trimtab, or use `trimtab fork {}` to go on with this one",
