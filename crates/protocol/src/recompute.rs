@@ -4,7 +4,8 @@
 //! a host, which starts one with what it can spare. A large model takes a team of idle hosts, which compute the step
 //! together as a generation would, but save nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -37,8 +38,8 @@ pub struct Request {
 /// Before this protocol, a layer with several hosts counted its shared experts apart in the gradients' bounds.
 pub const WHOLE_BOUNDS_PROTOCOL: u32 = 15;
 
-/// By step, the layers that are to be computed in that way.
-pub type SplitLayers = BTreeMap<u64, BTreeSet<usize>>;
+/// By step and layer, the microbatches that are to be computed in that way.
+pub type SplitLayers = BTreeMap<u64, BTreeMap<usize, Range<usize>>>;
 
 /// One host's place among those that compute together. Only rank 0 answers with the digest.
 #[derive(Clone, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! What stays the same on one host throughout a step. Only the holders change within a generation.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use tokio::sync::Semaphore;
@@ -34,7 +35,7 @@ pub(crate) struct Context {
     pub spare_kib: Arc<Semaphore>,
     pub keeper: Option<Keeper>,
     /// See [`Trainer::split_bounds`](crate::Trainer::split_bounds).
-    pub split_layers: BTreeSet<usize>,
+    pub split_layers: BTreeMap<usize, Range<usize>>,
 }
 
 impl Context {

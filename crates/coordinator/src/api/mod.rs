@@ -16,6 +16,7 @@ pub(crate) mod reading;
 mod recompute;
 mod segment_cache;
 pub(crate) mod sequencer;
+mod split_bounds;
 mod steps;
 mod users;
 pub(crate) mod verify;

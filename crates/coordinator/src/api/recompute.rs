@@ -14,12 +14,13 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::Manifest;
+use trimtab_job::Job;
 use trimtab_job::placement::{MemoryNeed, Placement, footprint};
-use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::recompute::{Answer, Request, SplitLayers, Team, WHOLE_BOUNDS_PROTOCOL, ask};
 
 use crate::api::reading::{SavedStep, garbled};
+use crate::api::split_bounds::{Search, Suspects};
 use crate::api::verify::is_inherited;
 use crate::error::LeaderError;
 use crate::state::jobs::assign::{mesh_id, sources_by_rank};
@@ -83,12 +84,21 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
     };
     let digest = on_any_hosts(saved, request.clone()).await?;
     if digest != manifest.digest() && has_side_work(&request.job) {
-        for split_layers in likely_splits(saved, saved_step).await.unwrap_or_default() {
-            // The difference stands unless one of these explains it, even if they cannot be tried.
-            if on_any_hosts(saved, Request { split_layers, ..request.clone() }).await == Ok(manifest.digest())
-            {
-                return Ok(manifest.digest());
-            }
+        let search = async {
+            let suspects = suspects(saved, saved_step).await.map_err(|error| error.to_string())?;
+            let compute = |split_layers| on_any_hosts(saved, Request { split_layers, ..request.clone() });
+            let (microbatches, digests) =
+                (request.job.batch_layout().microbatches, [manifest.digest(), digest]);
+            Search::new(suspects, microbatches, digests, compute).finds_saved_digest().await
+        };
+        let in_doubt = |why| {
+            format!(
+                "it gives the digest {digest}, but release 1e2aad9c may have computed it in other ways, which could not all \
+                 be tried on hosts of this release: {why}"
+            )
+        };
+        if search.await.map_err(in_doubt)? {
+            return Ok(manifest.digest());
         }
     }
     Ok(digest)
@@ -105,25 +115,18 @@ fn has_side_work(job: &Job) -> bool {
     !job.runs_code() && job.spec.model.shared_experts > 0
 }
 
-/// Where release 1e2aad9c may have split the bounds in the steps after `saved_step`. A record names the hosts of each layer, but
-/// not their replica groups. So it was either in all layers, or in those of a pipeline that had more hosts than others.
-async fn likely_splits(saved: &SavedStep, saved_step: u64) -> Result<Vec<SplitLayers>, LeaderError> {
-    let (manifest, mut all, mut wider) = (saved.manifest(), SplitLayers::new(), SplitLayers::new());
+/// Where release 1e2aad9c may have split the bounds in the steps after `saved_step`.
+async fn suspects(saved: &SavedStep, saved_step: u64) -> Result<Suspects, LeaderError> {
+    let (manifest, mut suspects) = (saved.manifest(), Suspects::default());
     let mut step = saved_step;
     while step < manifest.step {
         for entry in saved.entries_up_to(&manifest.records, step + 1, (manifest.step - step) as usize).await?
         {
             step += 1;
-            let record: StepRecord = serde_json::from_slice(&entry).map_err(|error| garbled(step, error))?;
-            let hosts = |layer: &LayerRecord| layer.host_load.values().filter(|&&load| load > 0).count();
-            let (layers, fewest) = (0..record.layers.len(), record.layers.iter().map(hosts).min());
-            all.insert(step, layers.clone().collect());
-            for layer in layers.filter(|&layer| Some(hosts(&record.layers[layer])) > fewest) {
-                wider.entry(step).or_default().insert(layer);
-            }
+            suspects.note(&serde_json::from_slice(&entry).map_err(|error| garbled(step, error))?);
         }
     }
-    Ok([all, wider].into_iter().filter(|it| !it.is_empty()).collect())
+    Ok(suspects)
 }
 
 async fn on_any_hosts(saved: &SavedStep, request: Request) -> Answer {
