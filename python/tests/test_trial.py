@@ -1,5 +1,6 @@
 """What the trial of a user's model refuses, and what it must not. It runs in this process, without a pool."""
 
+import json
 import textwrap
 
 import pytest
@@ -195,8 +196,9 @@ REFUSED = {
                 SEEN["passes"] += 1
                 return super().forward(tokens) / (1 + (SEEN["passes"] > 1000))
         """),
-    "metric_through_a_global": ("metric square depends on the other passes", """
-        KEPT = {}
+    "metric_through_an_object_of_another_package": ("metric square depends on the other passes", """
+        import collections
+        KEPT = collections.UserDict()
 
         class MyNet(Net):
             def forward(self, tokens):
@@ -406,22 +408,34 @@ def test_a_job_from_before_the_guard_keeps_the_layout_that_4fcd48e_found(code, l
     assert (old["chunks"], old["expert_optimizer_values"]) == layout and new["chunks"] != old["chunks"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-def test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned(tmp_path, monkeypatch):
-    code = """
+@pytest.mark.parametrize(
+    "first, assign, read",
+    [
+        ("1.0", "KEPT = factor", "KEPT"),
+        ("{}", "KEPT['factor'] = factor", "KEPT['factor']"),
+        ("[]", "KEPT.append(factor)", "len(KEPT) * KEPT.pop(0)"),
+        ("torch.ones(())", "KEPT.fill_(factor)", "KEPT"),
+        ("torch.ones(()).numpy()", "KEPT.fill(factor)", "float(KEPT)"),
+    ],
+)
+def test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned(first, assign, read, tmp_path, monkeypatch):
+    code = f"""
         from trimtab.torch import current_step
-        FACTOR = 1.0
+        KEPT = {first}
 
         class MyNet(Net):
             def forward(self, tokens):
-                global FACTOR
-                FACTOR = 3.0 if current_step() == 4 else 1.0
+                global KEPT
+                factor = 3.0 if current_step() == 4 else 1.0
+                {assign}
                 logits = super().forward(tokens)
-                return FACTOR * logits
+                return {read} * logits
         """
     (tmp_path / "model.py").write_text(HEADER + textwrap.dedent(code))
     monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
-    job, tokens_BS = JOB | {"is_trial": False}, torch.arange(16)[None]
+    renewed = ["the global variable KEPT", "the global variable KEPT['factor']"]
+    observed = json.dumps({"variables": ["KEPT"], "renewed": renewed, "sees_methods": True})
+    job, tokens_BS = JOB | {"is_trial": False, "observed": observed}, torch.arange(16)[None]
     worker = Worker(build(job), job)
     alone, interrupted, other = (worker.start_pass(1, it, tokens_BS, tokens_BS, False) for it in (3, 3, 4))
     worker.run_without_host(alone)

@@ -541,7 +541,7 @@ class _Comparison:
                     answer = [0.5 * rows_TD.detach().tanh()]
                 self.worker.advance(this, *answer)
             finally:
-                this.this.abandon()
+                self.worker.abandon(this)
                 self.worker.take_gradient = take
                 for bias in biases:
                     bias.zero_()
@@ -614,7 +614,7 @@ class _Comparison:
                 found.append((is_masked, scores_TE.gather(1, chosen_TK), gates_TK.clone()))
                 answer = [torch.zeros_like(rows_TD)]
         finally:
-            this.this.abandon()
+            self.worker.abandon(this)
         return found
 
     def _batch(self, sequences: int = 0) -> tuple[Tensor, Tensor]:
@@ -751,7 +751,7 @@ class _Comparison:
                     answers = [self._experts_backward(layer, *it, stop.tensors[0]) for it, stop in pairs]
         finally:
             for it in passes:
-                it.this.abandon()
+                self.worker.abandon(it)
 
     def _compare_rounded(self, layer: int, outputs_TD: Tensor, rows_TD: Tensor, *routing_TK: Tensor) -> None:
         """A large column coarsens its neighbours, and a whole number may arrive a little too low.
@@ -788,7 +788,7 @@ class _Comparison:
             this = self.worker.start_pass(UNIT, self.step, *chunk, True, WithoutRandomness(self.halves))
             for answer in answers[: 2 * len(self.model.layers) + 1]:
                 self.worker.advance(this, *(it.clone() for it in answer))
-            this.this.abandon()
+            self.worker.abandon(this)
             return this.report.metrics
 
         if not found.metrics or self.step == 1:
@@ -799,7 +799,7 @@ class _Comparison:
                 if alone().get(name) == wanted:
                     raise UnsupportedModel(
                         f"the metric {name} depends on the other passes that take turns in one process. Assign a value "
-                        "that a pass keeps to a module's attribute, and not to a global variable or a closure"
+                        "that a pass keeps to a module's attribute, and not to another package's object"
                     )
         self.worker.take_gradient = take
 

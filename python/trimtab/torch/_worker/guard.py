@@ -30,6 +30,7 @@ from collections.abc import Callable, Iterable, Iterator
 from types import MethodType
 from typing import Any
 
+import numpy
 import torch
 from torch import Tensor, nn
 
@@ -226,6 +227,15 @@ class Guard:
     def begin(self, beginning: Beginning) -> None:
         beginning.buffers, beginning.attributes = self._buffers(), self._attributes()
         beginning.all_values = self._all_values()
+
+    def writable_arrays(self, beginning: Beginning) -> list[Any]:
+        """The tensors and arrays that passes share, and that one which has begun may write to."""
+        renewed = self._renewed[beginning.is_training]
+        return [
+            it
+            for name, (it, _) in beginning.attributes.items()
+            if isinstance(it, Tensor | numpy.ndarray) and name.startswith(SHARED) and _pattern(name) in renewed
+        ]
 
     def end(self, beginning: Beginning, asked_for_step: bool) -> None:
         self._judge_tensors(beginning)

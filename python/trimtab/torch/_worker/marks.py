@@ -82,6 +82,12 @@ def touched(before: Marks, after: Marks) -> set[str]:
     }
 
 
+def is_too_large(container: Any) -> bool:
+    """Whether it has more items than are looked at. A file's global variables never have."""
+    is_of_file = isinstance(container, dict) and "__builtins__" in container
+    return isinstance(container, _MUTABLE) and len(container) > _ITEMS_MAX and not is_of_file
+
+
 class Marker:
     """Without `sees_methods`, it sees what 27ee6b40 did: no methods of classes, no class of an object, and nothing
     within a module or a parameter. Only with `sees_scripts` does it mark the attributes that TorchScript keeps."""

@@ -37,6 +37,7 @@ from .optimizers import Chunks
 from .own_optimizer import Rate
 from .passes import HostRuntime, Pass, Stop
 from .short_passes import refuse_mixing, refuse_other_calls, refuse_reading, refuse_switching, refuse_views
+from .turns import Turns
 from .vocabulary import is_stock, loss_in_blocks, use_sparse_embedding
 
 # As in crates/model/src/engine.rs.
@@ -87,6 +88,7 @@ class Suspended:
     checks_model: bool = False
     weights: int = 0
     modes_set: int = 0
+    turns: Turns = dataclasses.field(default_factory=lambda: Turns([], []))
     calls: dict[StackedLayer, Any] = dataclasses.field(default_factory=dict)
     choices_of_calls: dict[StackedLayer, Tensor] = dataclasses.field(default_factory=dict)
 
@@ -219,6 +221,21 @@ class Worker:
         if suspended.is_guarded and suspended.this.stop.kind == "new":
             self.guard.begin(suspended.beginning)
             suspended.modes_set = self._modes_set
+        if suspended.this.stop.kind == "new":
+            suspended.turns = Turns(self.shared, self.guard.writable_arrays(suspended.beginning))
+        with suspended.turns.taking_one(has_ended=lambda: suspended.this.stop.layer is None):
+            stop = self._take_turn(suspended, *answer)
+        if stop.layer is None and suspended.is_training != self._experts_are_training:
+            # It has brought back the global variables that a `train` of the user's had set for its own mode.
+            self._set_mode(self._experts_are_training)
+        return stop
+
+    def abandon(self, suspended: Suspended) -> None:
+        """The user's code may tidy up as the pass unwinds."""
+        with suspended.turns.taking_one(has_ended=lambda: False):
+            suspended.this.abandon()
+
+    def _take_turn(self, suspended: Suspended, *answer: Tensor) -> Stop:
         with (
             self.guard.keeping_weights(),
             reporting_to(suspended.report),
@@ -395,7 +412,7 @@ class Worker:
 
     def _abandon(self, ids: list[int]) -> None:
         for id in ids:
-            self._passes.pop(id).this.abandon()
+            self.abandon(self._passes.pop(id))
 
     def _load_expert(self, layer: int, expert: int, weights: int, unit: int) -> _Flat:
         flat = _Flat(it.value for it in self.model.layers[layer].weights(expert))
