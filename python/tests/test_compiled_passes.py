@@ -16,11 +16,11 @@ from trimtab.torch._worker.worker import Worker, build
 
 @pytest.fixture
 def run(tmp_path, monkeypatch):
-    def run(code, is_compiled, step=5):
+    def run(code, is_compiled, step=5, observed="{}"):
         """The loss, the stops and the dense gradients of one pass, whose router is given its worst experts."""
         (tmp_path / "model.py").write_text(COMMON + textwrap.dedent(code))
         monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
-        job, tokens_BS = JOB | {"is_trial": False, "compile": True, "observed": "{}"}, torch.arange(16)[None]
+        job, tokens_BS = JOB | {"is_trial": False, "compile": True, "observed": observed}, torch.arange(16)[None]
         worker, stops, answer, gradients = Worker(build(job), job), [], [], []
         worker._loss = torch.compile(worker.model.loss, backend="aot_eager") if is_compiled else worker.model.loss
         worker.take_gradient = lambda weight, first, gradient: gradients.append(gradient)
@@ -64,7 +64,6 @@ def test_a_compiled_router_may_make_the_same_call_as_its_choice_in_only_some_pas
     run(code, is_compiled=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_metric_with_an_infinite_slope_leaves_the_compiled_gradients_finite(run):
     code = """
         class MyMixer(Attention):
@@ -73,7 +72,7 @@ def test_a_metric_with_an_infinite_slope_leaves_the_compiled_gradients_finite(ru
                 log_metric("size", (mixed - mixed.detach()).square().sum().sqrt())
                 return mixed
     """
-    assert all(it.isfinite().all() for it in run(code, is_compiled=True)[2])
+    assert all(it.isfinite().all() for it in run(code, is_compiled=True, observed='{"detaches_metrics":true}')[2])
 
 
 BREAK_IN_A_LOOP = """

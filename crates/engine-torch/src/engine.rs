@@ -54,6 +54,7 @@ fn build_request(job: &TorchJob) -> Build<'_> {
         has_aux_loss: job.has_aux_loss,
         overrides_choices: job.overrides_choices,
         moves_bias: job.moves_bias,
+        allow_added_bias: job.torch.allow_added_bias,
         row_precision: job.row_precision,
         asked: &job.asked,
         is_trial: false,

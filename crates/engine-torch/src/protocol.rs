@@ -29,6 +29,7 @@ pub struct Build<'a> {
     pub has_aux_loss: bool,
     pub overrides_choices: bool,
     pub moves_bias: bool,
+    pub allow_added_bias: bool,
     pub row_precision: RowPrecision,
     /// Whether this is the client's build, which measures the model and checks it against plain PyTorch.
     pub is_trial: bool,

@@ -176,6 +176,9 @@ impl Job {
             let old = parent.model.code.as_ref().map(|path| path.display().to_string().into());
             return Err(refusal(Change { key: "model.code".into(), old, new: None }, &point).into());
         }
+        if made.is_none() {
+            spec.check_own_model_of_fork(&parent)?;
+        }
         if spec.save.copies == 1 && parent.save.copies == 1 && spec.hosts != Some(1) {
             spec.save.copies = 2;
         }

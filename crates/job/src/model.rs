@@ -1,6 +1,7 @@
 //! What a job tells the engine that computes it.
 
 use trimtab_balance::Shape;
+use trimtab_model::torch::Probe;
 use trimtab_model::{ModelDescription, NativeJob};
 
 use crate::Job;
@@ -37,7 +38,9 @@ impl Job {
 
     /// Whether each step moves a share of the controllers' bias into the routers. A rate of 0 leaves every weight as it is.
     pub fn moves_bias_into_routers(&self) -> bool {
-        self.spec.absorbs_bias() && self.spec.balance.moves_bias() && self.spec.optimizer.lr > 0.0
+        let has_rate =
+            || self.spec.optimizer.lr > 0.0 || self.spec.probe().is_some_and(Probe::absorbs_at_own_rate);
+        self.spec.absorbs_bias() && self.spec.balance.moves_bias() && has_rate()
     }
 
     /// What the balance controller of an MoE layer needs to know of this job.

@@ -6,11 +6,19 @@
 //!   plans or checks a job therefore reads the same keys for both engines.
 
 use trimtab_balance::{ControllerKind, GroupLimit};
-use trimtab_model::torch::{Probe, Report, TorchJob};
+use trimtab_model::torch::{Probe, Report, STOCK_CODE, TorchJob};
 use trimtab_model::weights::{OwnModel, OwnModelSizes};
 use trimtab_model::{EngineError, Gate, ModelConfig};
+use trimtab_numerics::RowPrecision;
 
 use crate::{JobError, JobSpec};
+
+/// What a trial may offer within [`Probe::observed`], and its name once it is accepted.
+const OFFERS: [[&str; 2]; 3] = [
+    ["may_run_as_written", "runs_as_written"],
+    ["may_detach_metrics", "detaches_metrics"],
+    ["may_absorb_at_own_rate", "absorbs_at_own_rate"],
+];
 
 impl JobSpec {
     /// The shape of the job's own model, once the client has found it.
@@ -96,8 +104,52 @@ impl JobSpec {
     /// and their servers pass over the offer. So a job that one of those admitted keeps its bits, and so do its forks.
     pub fn accept_running_as_written(&mut self) {
         if let Some(observed) = self.torch.as_mut().and_then(|it| it.probe.as_mut()?.observed.as_mut()) {
-            *observed = observed.replace(r#""may_run_as_written":true"#, r#""runs_as_written":true"#);
+            for [offered, accepted] in OFFERS.map(|names| names.map(|name| format!(r#""{name}":true"#))) {
+                *observed = observed.replace(&offered, &accepted);
+            }
         }
+    }
+
+    /// Whether processes of protocol 14 could not read its `[torch]` section, or would compute something else.
+    pub(crate) fn has_own_model_of_protocol_15(&self) -> bool {
+        let differs =
+            |it: &Probe| it.detaches_metrics() || self.optimizer.lr == 0.0 && it.absorbs_at_own_rate();
+        self.torch.as_ref().is_some_and(|torch| torch.allow_added_bias) || self.probe().is_some_and(differs)
+    }
+
+    /// A fork has no trial. So this fails if it asks something of its own model that the parent's trial has not found sound.
+    pub(crate) fn check_own_model_of_fork(&self, parent: &Self) -> Result<(), JobError> {
+        let Some(probe) = self.probe() else { return Ok(()) };
+        let rows = match (parent.exchange.precision, self.exchange.precision) {
+            (RowPrecision::F32, RowPrecision::Bf16) => Some("bf16"),
+            (RowPrecision::F32 | RowPrecision::Bf16, RowPrecision::Int8) => Some("int8"),
+            _ => None,
+        };
+        let choices = (self.overrides_choices() && !parent.overrides_choices()).then_some("other_choices");
+        let is_stock = self.model.code.as_ref().is_some_and(|it| it.as_os_str() == STOCK_CODE);
+        for (key, need, harm) in [
+            (
+                "balance.capacity_factor",
+                choices,
+                "give a rerouted token the gate of another expert, or a gate of zero",
+            ),
+            ("exchange.precision", rows, "ruin the rows that this model sends to its experts"),
+        ] {
+            let problem = match need.map(|it| probe.bears(it)) {
+                Some(Some(false)) => format!("would {harm}, as the model's trial has found; leave it out"),
+                Some(None) if !is_stock => format!(
+                    "could {harm}, and the earlier release that began the job did not check that; leave it out, or start a \
+                     new job from an export"
+                ),
+                _ => continue,
+            };
+            return Err(JobError::key(key, problem));
+        }
+        Ok(())
+    }
+
+    fn overrides_choices(&self) -> bool {
+        self.balance.capacity_factor.is_finite() || self.balance.moves_bias()
     }
 
     /// What the PyTorch engine needs to know of this job, on data with `vocab` tokens.
@@ -115,7 +167,7 @@ impl JobSpec {
             chunk_sequences: layout.chunk_sequences,
             expert_chunk_rows: self.batch_layouts().map(|it| it.expert_chunk_rows).fold(0, usize::max),
             has_aux_loss: self.balance.controller == ControllerKind::Aux,
-            overrides_choices: self.balance.capacity_factor.is_finite() || moves_bias,
+            overrides_choices: self.overrides_choices(),
             moves_bias,
             row_precision: self.exchange.precision,
             asked: Default::default(),

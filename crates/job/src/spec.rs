@@ -140,6 +140,7 @@ impl JobSpec {
     pub fn has_keys_of_protocol_15(&self) -> bool {
         self.data.carries_quotas.is_some()
             || self.model.frozen_in_f32.is_some()
+            || self.has_own_model_of_protocol_15()
             || self
                 .data
                 .position

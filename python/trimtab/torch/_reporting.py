@@ -70,6 +70,9 @@ class _Now:
     step_outside: int | None = None
     # A compiled graph would be compiled again for every new number.
     step_as_tensor = torch.zeros((), dtype=torch.int64)
+    detaches_metrics = False
+    # The compiler keeps a call without a result only if that claims to write to something.
+    effect = torch.zeros(())
 
 
 @contextlib.contextmanager
@@ -117,15 +120,34 @@ def set_current_step(step: int) -> None:
     _Now.step_outside, _Now.step_as_tensor = step, torch.tensor(step)
 
 
-@torch.compiler.disable  # type: ignore[untyped-decorator]
+def detach_compiled_metrics(is_wanted: bool) -> None:
+    """Without that, a metric ends a compiled graph and takes part in its backward pass. An earlier release's job keeps those bits."""
+    _Now.detaches_metrics = is_wanted
+
+
 def log_metric(name: str, value: Tensor | float) -> None:
     """Adds `value`, or the mean of a tensor, to the `metrics` of the step's record.
 
     The record has the mean over the step's tokens. Several calls with one name, such as one in each layer, are
     averaged. Outside a job it does nothing.
     """
+    if torch.compiler.is_compiling() and _Now.detaches_metrics and isinstance(value, Tensor):
+        _log_within_graph(name, value.detach(), _Now.effect)
+    else:
+        _log_outside_graph(name, value)
+
+
+def _log(name: str, value: Tensor | float) -> None:
     if report := _open_report(name, is_term=False):
         report.metrics.setdefault(name, []).append(torch.as_tensor(value).detach().double().mean().item())
+
+
+_log_outside_graph = torch.compiler.disable(_log)  # type: ignore[no-untyped-call]
+
+
+@torch.library.custom_op("trimtab::log_metric", mutates_args=("effect",))
+def _log_within_graph(name: str, value: Tensor, effect: Tensor) -> None:
+    _log(name, value)
 
 
 @torch.compiler.disable  # type: ignore[untyped-decorator]

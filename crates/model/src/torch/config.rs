@@ -30,6 +30,11 @@ pub struct TorchConfig {
     // journal/bugs/upgrades/n720-n721-the-guard-in-earlier-jobs.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub allow_weaker_guard: bool,
+    /// The owner's consent to steer a class of transformers whose exports then need `trimtab.torch.from_pretrained`.
+    // It lets routers that cannot absorb the bias be steered. It is off because stock transformers routes such an export
+    // without the bias. Turn it on if only trimtab loads the exports. See journal/bugs/pytorch/e16-a-bias-that-transformers-skips.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_added_bias: bool,
     /// The keys of each table within `model.args` as they were written, or nothing if all were sorted. The client fills it in.
     /// A job without it gets its tables sorted.
     pub key_order: Option<Vec<Vec<String>>>,
@@ -63,6 +68,7 @@ impl Default for TorchConfig {
             timeout_seconds: 600,
             memory_mib: None,
             allow_weaker_guard: false,
+            allow_added_bias: false,
             key_order: None,
             probe: None,
         }
@@ -103,6 +109,7 @@ impl TorchConfig {
             timeout_seconds: 0,
             memory_mib: None,
             allow_weaker_guard: false,
+            allow_added_bias: false,
             key_order: self.key_order.clone().filter(|order| !order.is_empty()),
             probe,
             ..self.clone()

@@ -120,9 +120,30 @@ impl Probe {
 
     /// Whether the trial noted all that the workers' guard needs in order to judge every change of state.
     pub fn has_whole_guard(&self) -> bool {
+        self.observation("sees_methods") == true
+    }
+
+    /// Whether the trial found the model sound with `other_choices` than its routers', or with rows in `int8` or `bf16`.
+    /// The trials of earlier releases tried only what their own job needed.
+    pub fn bears(&self, what: &str) -> Option<bool> {
+        Some(self.observation("bears").as_array()?.iter().any(|it| it == what))
+    }
+
+    /// Whether the model's own optimizer trains the [`Self::absorbing_routers`] whatever the job's rate is.
+    pub fn absorbs_at_own_rate(&self) -> bool {
+        self.observation("absorbs_at_own_rate") == true
+    }
+
+    /// Whether compiled passes keep their metrics out of the backward pass.
+    pub fn detaches_metrics(&self) -> bool {
+        self.observation("detaches_metrics") == true
+    }
+
+    /// Null if there is none.
+    fn observation(&self, name: &str) -> serde_json::Value {
         let observed =
             self.observed.as_ref().and_then(|it| serde_json::from_str::<serde_json::Value>(it).ok());
-        observed.is_some_and(|observed| observed["sees_methods"] == true)
+        observed.and_then(|it| it.get(name).cloned()).unwrap_or_default()
     }
 
     /// Another choice for `chunks`, in which no matrix shares a block of gradient scales with another tensor. The trial

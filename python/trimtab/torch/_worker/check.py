@@ -259,8 +259,12 @@ class _Comparison:
             self._refuse_views(is_training=True)
         self._compare_passes("an evaluation", is_training=False)
         self._refuse_views(is_training=False)
-        if self.worker.job["overrides_choices"]:
+        try:
             self._refuse_masked_experts()
+        except Exception:
+            if self.worker.job["overrides_choices"]:
+                raise
+            self._note_unbearable("other_choices")
         if self.worker.job.get("moves_bias") or any(it.any() for it in self.model.initial_biases_E):
             for step in sorted({1, self.step}) if self.is_new else ():
                 self._refuse_reading_bias(step, metrics_alone=True)
@@ -767,17 +771,25 @@ class _Comparison:
                 return 1.0
             return float((found_TD - outputs_TD).norm() / outputs_TD.norm().clamp(min=1e-30))
 
-        if (precision := self.worker.job.get("row_precision", "f32")) == "f32":
-            return
-        if (of_job := harm(experts.rounded(rows_TD, precision))) > _ROUNDING_MAX:
+        for precision in ("int8", "bf16"):
+            if not (of_job := harm(experts.rounded(rows_TD, precision))) > _ROUNDING_MAX:
+                continue
             unit_D = rows_TD.square().mean(0).sqrt().clamp(min=1e-30) / 24
             fair_TD = rows_TD.where((rows_TD == rows_TD.round()).all(0), (rows_TD / unit_D).round() * unit_D)
-            if of_job > 2 * harm(fair_TD):
+            if not of_job > 2 * harm(fair_TD):
+                continue
+            if precision == self.worker.job.get("row_precision"):
                 raise _RuinedByRounding(
                     f"the output of {self.model.layers[layer].path} is off by {of_job:.0%} once its rows are rounded to "
                     f'{precision}, as they are on their way to the experts. Set exchange.precision to "f32" if a column '
                     "holds an id, a position or other values that are far larger than the rest"
                 )
+            self._note_unbearable(precision)
+
+    def _note_unbearable(self, what: str) -> None:
+        """This job does not need it, but a fork might."""
+        assert isinstance(self.worker.guard, TrialGuard)
+        self.worker.guard.bears.discard(what)
 
     def _compare_metrics(
         self, found: Report, chunk: tuple[Tensor, Tensor], answers: list[tuple[Tensor, ...]]

@@ -394,6 +394,8 @@ class TrialGuard(Guard):
             it for layer in listed for one in list(layer)[_EXPERTS_OBSERVED_MAX:] for it in one.modules()
         }
         self._observed = dict.fromkeys(it for it in self._prefixes if it not in left_out)
+        # See `Probe::bears` in crates/model/src/torch/probe.rs.
+        self.bears = {"other_choices", "int8", "bf16"}
         self._reads: set[tuple[str, str]] = set()
         self._reads_of_experts: set[tuple[str, str]] = set()
         self._renewed_by_experts: set[str] = set()
@@ -556,6 +558,7 @@ class TrialGuard(Guard):
             "sees_methods": True,
             "constants": sorted(self.constants),
             "watches_views": self.has_schedule,
+            "bears": sorted(self.bears),
             # Only an offer. See `JobSpec::accept_running_as_written` in crates/job/src/own_model.rs.
             "may_run_as_written": True,
         }

@@ -47,6 +47,8 @@ _SCALE_BLOCK = 64
 _USUAL_EPSILON = 1e-8
 # Over all steps of a rehearsal.
 _VALUES_REHEARSED = 1 << 26
+# Lookahead rebuilds the weights only every so many steps.
+_STEPS_AFTER_CHANGES = 128
 # Those whose every update is tried beside other tensors. Each takes five times as long.
 _CHUNKS_WATCHED_MAX = 4
 # By how much those other tensors differ between two tries.
@@ -246,6 +248,29 @@ class Chunk:
                 )
             theirs.copy_(ours)
         return functools.partial(chunk.refuse_coupling, *before_last, rate, last)
+
+    def trains_on_from_changes(self, part: Part, rate: Rate) -> bool:
+        """Whether its updates move that part, and go on from a change that something else has made to it in between.
+
+        One that rebuilds the weights from its state, such as master weights, erases that change.
+        """
+        with reporting_to(Report(1)):
+            chunk, size = Chunk([part], self._make, contextlib.nullcontext(), self._peak), math.prod(part.shape)
+        start, places = torch.linspace(-1, 1, size), torch.arange(size)
+        plain, changed = start.clone(), start.clone()
+        states = [(it, torch.zeros(chunk.optimizer_values)) for it in (plain, changed)]
+        # A schedule need not reach beyond the job's steps. Within those, `rehearse` reports any error.
+        with contextlib.suppress(Exception), contextlib.redirect_stdout(None):
+            for step in range(1, min(_STEPS_AFTER_CHANGES, _VALUES_REHEARSED // size + 8)):
+                change = (step > 1) * 0.3 * places.cos()
+                changed.copy_(plain + change)
+                for weights, saved in states:
+                    with reporting_to(Report(step)), seeded(step):
+                        chunk.update(weights, saved, 0.01 * places.add(step * 0.7).sin(), rate, is_first=step == 1)
+                # Weight decay takes a little of it.
+                if (changed - plain).dot(change) < 0.75 * change.dot(change):
+                    return False
+        return not torch.equal(plain, start)
 
     def _find_layout(self, guard: Any) -> _Layout:
         # Values that differ, because an optimizer may divide by their spread.
@@ -533,6 +558,15 @@ class Chunks:
         checks = [chunk.rehearse(part, steps, last) for chunk, part in smallest.values()]
         own.check_rates_are_as_made()
         return checks
+
+    def train_on_from_changes(self, weights: list[Tensor], lr: float) -> bool:
+        """Whether the user's optimizer, if there is one, does so for all those dense weights at that `optimizer.lr`."""
+        if not (own := self.own):
+            return True
+        wanted = set(weights)
+        parts = ((chunk, it) for chunk in self.dense for it in chunk.parts if it.source in wanted)
+        kinds = {own.settings_of(part.source): (chunk, part) for chunk, part in parts}
+        return all(chunk.trains_on_from_changes(part, Rate(lr, 1.0)) for chunk, part in kinds.values())
 
     def _cut(self, model: Model, job: dict[str, Any]) -> None:
         keys, own = job["optimizer"], self.own

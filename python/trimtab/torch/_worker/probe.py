@@ -13,12 +13,12 @@ from torch.utils import _pytree as pytree
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from .._checkpoint import describe_checkpoint
+from .._experts import UnsupportedModel
 from .._model import Model
 from .._reporting import Report, reporting_to
 from .check import check
 from .guard import TrialGuard
 from .optimizers import Chunk, Chunks
-from .own_optimizer import OwnOptimizer
 from .short_passes import refuse_mixing
 from .worker import Worker
 
@@ -94,17 +94,30 @@ def _sizes(chunks: list[Chunk]) -> list[list[int]]:
     return [[it.parameters, it.optimizer_values] for it in chunks]
 
 
-def absorbing_routers(model: Model, optimizer: OwnOptimizer | None = None) -> list[int]:
+def absorbing_routers(model: Model, chunks: Chunks, lr: float) -> list[int]:
     """See `Probe::absorbing_routers` in crates/model/src/torch/probe.rs. A weight that nothing trains must stay as it is."""
     places = {weight: at for at, weight in enumerate(model.dense.values()) if weight.requires_grad}
     found = [
         places[matrix]
         for layer, matrix in zip(model.layers, model.router_matrices)
         if layer.bias is None and matrix is not None and matrix in places
-        if optimizer is None or optimizer.owners_of(matrix)
     ]
     is_stock = type(getattr(model.module, "_orig_mod", model.module)).__module__.startswith("transformers.")
-    return found if is_stock and len(set(found)) == len(model.layers) else []
+    if not is_stock or len(set(found)) != len(model.layers):
+        return []
+    return found if chunks.train_on_from_changes([it for it in places if places[it] in found], lr) else []
+
+
+def _refuse_added_bias(job: dict[str, Any], config: dict[str, Any]) -> None:
+    """For a job that steers, and whose routers do not absorb the bias."""
+    is_settled = job.get("allow_added_bias") or job.get("asked", {}).get("is_admitted")
+    if "architectures" in config and config["trimtab"]["adds_bias"] and not is_settled:
+        raise UnsupportedModel(
+            "its class has no place for the routers' bias, and its routers cannot absorb it, so transformers would route "
+            "an export otherwise than the job. Absorbing takes a stock class whose routers are trained linear layers, and an "
+            "optimizer that does not rebuild weights from its state. Set balance.controller to \"aux\" or \"none\"; or set "
+            "torch.allow_added_bias to true, and load exports with trimtab.torch.from_pretrained"
+        )
 
 
 def describe(worker: Worker) -> dict[str, Any]:
@@ -112,10 +125,20 @@ def describe(worker: Worker) -> dict[str, Any]:
     model, job, layers = worker.model, worker.job, len(worker.model.layers)
     costs = {"dense_macs_per_token": 0, "activation_bytes_per_token": 0, "trial_seq_len": job["seq_len"]}
     notes = observed = None
+    absorbing: list[int] = []
     if isinstance(worker.guard, TrialGuard):
         with worker.guard.installed(), torch.compiler.set_stance("force_eager"):
             notes = _measure_and_check(worker, costs)
         found = worker.guard.finish()
+        # These two are only offers. See `JobSpec::accept_running_as_written` in crates/job/src/own_model.rs.
+        found |= {"may_detach_metrics": True} if job["compile"] else {}
+        if job.get("moves_bias"):
+            # A fork may raise a rate of zero.
+            absorbing = absorbing_routers(model, worker.chunks, job["optimizer"]["lr"] or 1e-3)
+            if not absorbing:
+                _refuse_added_bias(job, describe_checkpoint(model)["config"])
+            elif worker.chunks.own and absorbing_routers(model, worker.chunks, 0.0):
+                found["may_absorb_at_own_rate"] = True
         found |= {"aligned_chunks": _sizes(worker.chunks.aligned)} if worker.chunks.aligned else {}
         if job.get("asked", {}).get("has_id"):
             # If the optimizer needs what came with the guard, no earlier version has trained with it.
@@ -144,7 +167,7 @@ def describe(worker: Worker) -> dict[str, Any]:
         "costs": costs,
         "notes": notes,
         "observed": observed,
-        "absorbing_routers": absorbing_routers(model, worker.chunks.own) if job.get("moves_bias") else [],
+        "absorbing_routers": absorbing,
         "has_long_expert_chunks": True,
         "has_own_optimizer": worker.chunks.own is not None,
     }

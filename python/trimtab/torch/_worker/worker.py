@@ -14,6 +14,7 @@ import collections
 import contextlib
 import dataclasses
 import itertools
+import json
 import math
 import os
 import sys
@@ -27,7 +28,7 @@ from .._arguments import in_order
 from .._experts import UnsupportedModel
 from .._layers import ListedLayer, StackedLayer
 from .._model import IGNORED_TARGET, Model
-from .._reporting import Report, reporting_to
+from .._reporting import Report, detach_compiled_metrics, reporting_to
 from .._seeds import seed
 from .._trace import Attributes, AttributesAndClasses
 from . import experts, swiglu
@@ -129,6 +130,7 @@ class Worker:
                 weight.register_post_accumulate_grad_hook(self._hand_over_gradient)  # type: ignore[no-untyped-call]
         self._initial = [weight.detach().reshape(-1) for weight in self._dense.tensors]
         is_compiled = job["compile"] and not job["is_trial"]
+        detach_compiled_metrics("detaches_metrics" in json.loads(job.get("observed") or "{}"))
         self._loss = torch.compile(model.loss) if is_compiled else self._eager_loss
         # A pass does not enter the experts, and they are many.
         listed = (
