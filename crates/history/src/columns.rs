@@ -19,6 +19,8 @@ const MARK: char = '\u{1}';
 
 const JSON_BYTES_PER_COLUMN_MIN: usize = 8;
 const COLUMNS_SPARE: usize = 64;
+/// Each takes 8 bytes of memory, even if it is empty.
+const EXPORTED_CELLS_MAX: usize = 1 << 28;
 
 /// The values of one column, row after row.
 #[derive(Clone)]
@@ -26,6 +28,8 @@ pub(crate) enum Values {
     Integers(Vec<i64>),
     Floats(Vec<f64>),
     Texts(Vec<String>),
+    /// Only an export has these. A stored table keeps them in its templates, where earlier releases can read them.
+    Booleans(Vec<bool>),
 }
 
 #[derive(Clone)]
@@ -50,6 +54,7 @@ impl Values {
             Self::Integers(values) => values.len(),
             Self::Floats(values) => values.len(),
             Self::Texts(values) => values.len(),
+            Self::Booleans(values) => values.len(),
         }
     }
 
@@ -64,6 +69,7 @@ impl Values {
             Self::Integers(values) => write_all(values.get(range)?, json),
             Self::Floats(values) => write_all(values.get(range)?, json),
             Self::Texts(values) => write_all(values.get(range)?, json),
+            Self::Booleans(values) => write_all(values.get(range)?, json),
         }
     }
 }
@@ -127,6 +133,7 @@ enum Leaf<'a> {
     Integer(i64),
     Float(f64),
     Text(&'a str),
+    Boolean(bool),
 }
 
 /// Splits JSON objects, one run of them at a time. Each run has the columns of all before it, in the same order.
@@ -134,6 +141,7 @@ enum Leaf<'a> {
 pub(crate) struct Splitter {
     split: Columns,
     columns_max: usize,
+    splits_booleans: bool,
     /// Whether some value has stayed in its template because there were too many columns.
     pub has_overflowed: bool,
     /// Only ever looked up, so its order does not matter.
@@ -158,6 +166,18 @@ impl Splitter {
         }
     }
 
+    /// An export has no templates, so it needs a column for every value of its largest record, such as one that evaluates.
+    pub fn for_export(records: &[impl AsRef<[u8]>]) -> Self {
+        let largest = records.iter().map(AsRef::as_ref).max_by_key(|record| record.len());
+        let of_largest =
+            Self::for_records(largest.as_slice()).columns_max.min(EXPORTED_CELLS_MAX / records.len().max(1));
+        Self {
+            columns_max: of_largest.max(Self::for_records(records).columns_max),
+            splits_booleans: true,
+            ..Self::default()
+        }
+    }
+
     pub fn split(&mut self, records: &[impl AsRef<[u8]>]) -> Result<Columns, FormatError> {
         for record in records {
             let mut parser = serde_json::Deserializer::from_slice(record.as_ref());
@@ -171,6 +191,7 @@ impl Splitter {
                 Values::Integers(_) => Values::Integers(Vec::new()),
                 Values::Floats(_) => Values::Floats(Vec::new()),
                 Values::Texts(_) => Values::Texts(Vec::new()),
+                Values::Booleans(_) => Values::Booleans(Vec::new()),
             };
             Column { name: name.clone(), is_list: *is_list, values, ends: Vec::new() }
         };
@@ -198,6 +219,8 @@ impl Splitter {
             (Some(Values::Integers(values)), Leaf::Integer(value)) => values.push(value),
             (Some(Values::Floats(values)), Leaf::Float(value)) => values.push(value),
             (Some(Values::Texts(values)), Leaf::Text(value)) => values.push(value.to_owned()),
+            (Some(Values::Booleans(values)), Leaf::Boolean(value)) => values.push(value),
+            (_, Leaf::Boolean(value)) => return self.write(value),
             (_, Leaf::Integer(value)) => return self.write(value),
             (_, Leaf::Float(value)) => return self.write(serde_json::Value::from(value)),
             (_, Leaf::Text(value)) => return self.write(serde_json::Value::from(value)),
@@ -222,6 +245,7 @@ impl Splitter {
             Leaf::Integer(_) => Values::Integers(Vec::new()),
             Leaf::Float(_) => Values::Floats(Vec::new()),
             Leaf::Text(_) => Values::Texts(Vec::new()),
+            Leaf::Boolean(_) => Values::Booleans(Vec::new()),
         };
         let Columns { columns, templates } = &mut self.split;
         let (name, ends) = (self.path.clone(), vec![0; templates.len()]);
@@ -252,7 +276,11 @@ impl<'de> Visitor<'de> for &mut Splitter {
     }
 
     fn visit_bool<E>(self, value: bool) -> Result<(), E> {
-        self.write(value);
+        if self.splits_booleans {
+            self.leaf(Leaf::Boolean(value))
+        } else {
+            self.write(value)
+        }
         Ok(())
     }
 

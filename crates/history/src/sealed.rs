@@ -20,8 +20,8 @@ use crate::FormatError::{self, Inconsistent};
 use crate::timeline::Span;
 use crate::{Fields, fields, table};
 
-/// Raised whenever the layout of [`Span`] changes.
-const SUMMARY_FORMAT: u32 = 1;
+/// Raised whenever the layout of [`Span`] changes, or the formula of a figure. In format 1, `busiest_host` may be that of one layer.
+const SUMMARY_FORMAT: u32 = 2;
 /// A file has this many row groups. Its finer summary has a span for each, for a plot of only a few files.
 pub const PIECES: usize = 8;
 
@@ -48,6 +48,11 @@ impl Index {
     /// Reads the part that [`Sealed::index`] names.
     pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
         Ok(postcard::from_bytes(bytes)?)
+    }
+
+    /// Whether its scalars have those of `fields` as this version would work them out.
+    pub fn has_current(&self, fields: &Fields) -> bool {
+        !fields.has("busiest_host") || spans(&self.summary).is_some()
     }
 }
 
@@ -111,6 +116,16 @@ mod tests {
     use super::*;
     use crate::timeline::Summary;
     use crate::timeline::tests::record;
+
+    #[test]
+    fn the_busiest_host_of_an_earlier_format_is_not_used() {
+        let Sealed { content, index } = seal(&[serde_json::to_vec(&record(1, 16)).unwrap().into()]).unwrap();
+        let mut index = Index::decode(&content[index.range.start as usize..]).unwrap();
+        let [busiest, loss] = ["loss,busiest_host", "loss"].map(|it| it.parse().unwrap());
+        assert!(index.has_current(&busiest));
+        index.summary = [&[1], &index.summary[1..]].concat().into();
+        assert!(!index.has_current(&busiest) && index.has_current(&loss) && spans(&index.summary).is_none());
+    }
 
     #[test]
     fn each_part_of_a_sealed_file_says_what_its_records_say() {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parquet::basic::{Compression, ConvertedType, Encoding, Repetition, Type as Physical, ZstdLevel};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
-use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
+use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
@@ -29,7 +29,7 @@ pub(crate) type Unfinished = SerializedFileWriter<Vec<u8>>;
 /// JSON objects as a Parquet file for other tools. A column's name is its path, such as `seconds.dense`, and a column within
 /// an array holds lists: `layers.demand` has the experts of one layer after those of the last.
 pub fn export(records: &[impl AsRef<[u8]>]) -> Result<Vec<u8>, FormatError> {
-    let mut splitter = Splitter::for_records(records);
+    let mut splitter = Splitter::for_export(records);
     let columns = splitter.split(records)?.columns;
     if splitter.has_overflowed {
         return Err(Inconsistent(
@@ -132,6 +132,7 @@ fn begin(columns: &[Column]) -> Result<Unfinished, FormatError> {
         let (physical, converted, encoding) = match values {
             Values::Integers(_) => (Physical::INT64, ConvertedType::NONE, Encoding::DELTA_BINARY_PACKED),
             Values::Floats(_) => (Physical::DOUBLE, ConvertedType::NONE, Encoding::PLAIN),
+            Values::Booleans(_) => (Physical::BOOLEAN, ConvertedType::NONE, Encoding::PLAIN),
             Values::Texts(_) => (Physical::BYTE_ARRAY, ConvertedType::UTF8, Encoding::PLAIN),
         };
         let repetition = if *is_list { Repetition::REPEATED } else { Repetition::OPTIONAL };
@@ -155,6 +156,7 @@ fn add_row_group(file: &mut Unfinished, columns: &[Column]) -> Result<(), Format
         match &column.values {
             Values::Integers(values) => writer.typed::<Int64Type>().write_batch(values, defined, repeated)?,
             Values::Floats(values) => writer.typed::<DoubleType>().write_batch(values, defined, repeated)?,
+            Values::Booleans(values) => writer.typed::<BoolType>().write_batch(values, defined, repeated)?,
             Values::Texts(values) => {
                 let values = Vec::from_iter(values.iter().map(|text| ByteArray::from(text.as_str())));
                 writer.typed::<ByteArrayType>().write_batch(&values, defined, repeated)?
@@ -265,6 +267,17 @@ mod tests {
         assert!(Splitter::for_records(&records).split(&records).unwrap().columns.len() < 100);
         assert_eq!(round_trip(&records, |_| true), records);
         assert!(export(&records).is_err());
+    }
+
+    #[test]
+    fn an_export_has_columns_for_booleans_and_for_all_sources_of_a_rare_evaluation() {
+        let sources = Value::from_iter((0..300).map(|source| (format!("s{source}"), 1.5)));
+        let mut records = vec![r#"{"update_skipped":false,"heldout":{}}"#.to_owned(); 99];
+        records.push(format!(r#"{{"update_skipped":true,"heldout":{sources}}}"#));
+        let table = SerializedFileReader::new(Bytes::from(export(&records).unwrap())).unwrap();
+        let rows = Vec::from_iter(table.into_iter().map(|row| row.unwrap().to_string()));
+        assert!(rows[0].starts_with("{update_skipped: false, heldout.s0: null"));
+        assert!(rows[99].starts_with("{update_skipped: true") && rows[99].contains("heldout.s299: 1.5"));
     }
 
     #[test]

@@ -120,30 +120,32 @@ impl SavedStep {
         &segments[..suitable.take(SEALED_FILES_PER_CALL).count()]
     }
 
-    /// For each of the sealed `segments`, the part that its index leads to.
-    async fn parts(&self, segments: &[Segment], part: Part) -> Result<Vec<Bytes>, LeaderError> {
+    /// For each of the sealed `segments`, the part that its index leads to. They end before any outdated scalars.
+    async fn parts(&self, segments: &[Segment], part: Part<'_>) -> Result<Vec<Bytes>, LeaderError> {
         let read = async |Segment { file, index, .. }: &Segment| {
             let index = self.section(file, index.as_ref().expect("the segment is sealed")).await?;
             let index = Index::decode(&index).map_err(|error| garbled(file.step, error))?;
             match part {
-                Part::Scalars => self.section(file, &index.scalars).await,
-                Part::Pieces => self.section(file, &index.pieces).await,
-                Part::Summary => Ok(index.summary),
+                Part::Scalars(fields) if !index.has_current(fields) => Ok(None),
+                Part::Scalars(_) => self.section(file, &index.scalars).await.map(Some),
+                Part::Pieces => self.section(file, &index.pieces).await.map(Some),
+                Part::Summary => Ok(Some(index.summary)),
             }
         };
-        stream::iter(Vec::from_iter(segments.iter().map(read))).buffered(READS_AT_ONCE).try_collect().await
+        let parts = stream::iter(Vec::from_iter(segments.iter().map(read))).buffered(READS_AT_ONCE);
+        Ok(parts.try_collect::<Vec<_>>().await?.into_iter().map_while(|part| part).collect())
     }
 
     async fn fields(&self, first: u64, last: u64, fields: Fields) -> Result<Vec<Box<RawValue>>, LeaderError> {
         let segments = self.sealed_from(first, |segment| fields.are_scalars() && segment.first_step <= last);
-        if segments.is_empty() {
+        let tables = self.parts(segments, Part::Scalars(&fields)).await?;
+        if tables.is_empty() {
             let records = self.records(first, last).await?;
             return self
                 .decode(first, move || records.iter().map(|json| fields.select(json)).collect())
                 .await;
         }
         let first_steps = Vec::from_iter(segments.iter().map(|segment| segment.first_step));
-        let tables = self.parts(segments, Part::Scalars).await?;
         let select = move || {
             let mut selected = Vec::new();
             for (table, first_step) in tables.into_iter().zip(first_steps) {
@@ -181,8 +183,8 @@ impl SavedStep {
 
 /// The small parts of a sealed file.
 #[derive(Clone, Copy)]
-enum Part {
-    Scalars,
+enum Part<'a> {
+    Scalars(&'a Fields),
     Pieces,
     Summary,
 }
