@@ -26,6 +26,9 @@ pub struct GroupLimit {
     pub top_groups: usize,
     /// Whether a group's merit is its best score alone.
     pub ranks_by_best: bool,
+    /// Whether rerouting counts only the groups of the experts that accept the token. In jobs of earlier releases, two choices
+    /// in one full group keep each other there, and are both dropped.
+    pub leaves_full_groups: bool,
 }
 
 impl GroupLimit {
@@ -37,12 +40,28 @@ impl GroupLimit {
             && experts / self.groups * self.top_groups >= top_k
     }
 
-    /// Whether a token stays within the limit if `expert` replaces its `choice`.
-    pub(crate) fn allows(self, chosen_k: &[u32], choice: usize, expert: u32, experts: usize) -> bool {
+    /// For each group, whether a token that is `bound` to some experts may take one there, and then finds `wanted` of the
+    /// `free` ones in all.
+    pub(crate) fn open_groups(
+        self,
+        experts: usize,
+        bound: impl Iterator<Item = u32>,
+        free: impl Iterator<Item = u32>,
+        wanted: usize,
+    ) -> Vec<bool> {
         let group_of = |expert: u32| expert as usize / (experts / self.groups);
-        let others = chosen_k.iter().enumerate().filter(|&(at, _)| at != choice);
-        let used = BTreeSet::from_iter(others.map(|(_, &other)| group_of(other)));
-        used.len() < self.top_groups || used.contains(&group_of(expert))
+        let (used, mut free_g) = (BTreeSet::from_iter(bound.map(group_of)), vec![0; self.groups]);
+        free.for_each(|expert| free_g[group_of(expert)] += 1);
+        let mut unused = Vec::from_iter((0..self.groups).filter(|group| !used.contains(group)));
+        unused.sort_by_key(|&group| std::cmp::Reverse(free_g[group]));
+        let spare = self.top_groups.saturating_sub(used.len());
+        let is_open = |group| {
+            let added = Some(&group).filter(|group| !used.contains(group));
+            let further = added.into_iter().chain(unused.iter().filter(|&&it| it != group)).take(spare);
+            (added.is_none() || spare > 0)
+                && used.iter().chain(further).map(|&it| free_g[it]).sum::<usize>() >= wanted
+        };
+        (0..self.groups).map(is_open).collect()
     }
 
     /// Does what [`Selector::select`] does, within the limit.
@@ -174,7 +193,7 @@ mod tests {
             groups in 2..9usize, size in 2..9usize, k in 1..9usize, rows in 1..150usize, seed: u64,
         ) {
             for ranks_by_best in [false, true] {
-                let limit = GroupLimit { groups, top_groups: 1 + seed as usize % (groups - 1), ranks_by_best };
+                let limit = GroupLimit { groups, top_groups: 1 + seed as usize % (groups - 1), ranks_by_best, leaves_full_groups: false };
                 let counted = if ranks_by_best { 1 } else { 2 };
                 let (experts, top_k) = (groups * size, k.min(size * limit.top_groups));
                 // A coarse grid, so that ties are common.
@@ -203,7 +222,10 @@ mod tests {
     #[test]
     fn scores_that_are_not_finite_still_choose_distinct_experts() {
         for bad in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
-            let (limit, mut chosen) = (GroupLimit { groups: 2, top_groups: 1, ranks_by_best: false }, [9; 3]);
+            let (limit, mut chosen) = (
+                GroupLimit { groups: 2, top_groups: 1, ranks_by_best: false, leaves_full_groups: false },
+                [9; 3],
+            );
             limit.select(&Selector::new(&[0.0; 6], 3), &[bad; 6], 0, &mut chosen, &mut [0; 6 * BINS]);
             assert_eq!(chosen, [0, 1, 2]);
         }

@@ -12,8 +12,8 @@ use crate::GroupLimit;
 /// Takes consecutive tokens' assignments out of `room_e`, choice after choice, and returns how many it rerouted.
 ///
 /// The best expert is that of the greatest `score + bias` among those that the token has not chosen, and the lower one
-/// wins a tie. Under a `limit`, the token's experts stay within as many groups as it allows. An assignment that finds
-/// no room keeps its expert, which drops it.
+/// wins a tie. Under a `limit`, the token's experts stay within as many groups as it allows, if possible in groups
+/// that have room for its later choices too. An assignment that finds no room keeps its expert, which drops it.
 pub fn reroute(
     scores_te: &[f32],
     bias_e: &[f32],
@@ -25,13 +25,29 @@ pub fn reroute(
     let top_k = (chosen_tk.len() / tokens.max(1)).max(1);
     assert!(room_e.len() == bias_e.len() && chosen_tk.len() * bias_e.len() == scores_te.len() * top_k);
     for (scores_e, chosen_k) in scores_te.chunks_exact(bias_e.len()).zip(chosen_tk.chunks_exact_mut(top_k)) {
+        let mut is_refused_k = Vec::from_iter(chosen_k.iter().map(|&expert| room_e[expert as usize] == 0));
         for choice in 0..top_k {
-            if room_e[chosen_k[choice] as usize] == 0 {
-                let is_allowed = |expert| {
-                    !chosen_k.contains(&expert)
-                        && limit.is_none_or(|limit| limit.allows(chosen_k, choice, expert, bias_e.len()))
+            if is_refused_k[choice] {
+                let (experts, is_new) = (bias_e.len(), |expert| !chosen_k.contains(&expert));
+                let best_within = |limit: GroupLimit, wanted| {
+                    let binds =
+                        |&at: &usize| if limit.leaves_full_groups { !is_refused_k[at] } else { at != choice };
+                    let bound = (0..top_k).filter(binds).map(|at| chosen_k[at]);
+                    let free = (0..experts as u32).filter(|&it| room_e[it as usize] > 0 && is_new(it));
+                    let is_open_g = limit.open_groups(experts, bound, free, wanted);
+                    let is_allowed = |it| is_new(it) && is_open_g[it as usize / (experts / limit.groups)];
+                    best_with_room(scores_e, bias_e, room_e, is_allowed)
                 };
-                let Some(best) = best_with_room(scores_e, bias_e, room_e, is_allowed) else { continue };
+                let best = match limit {
+                    Some(limit) if limit.leaves_full_groups => {
+                        let refused = is_refused_k[choice..].iter().filter(|&&it| it).count();
+                        best_within(limit, refused).or_else(|| best_within(limit, 1))
+                    }
+                    Some(limit) => best_within(limit, 1),
+                    None => best_with_room(scores_e, bias_e, room_e, is_new),
+                };
+                let Some(best) = best else { continue };
+                is_refused_k[choice] = false;
                 chosen_k[choice] = best;
                 rerouted += 1;
             }

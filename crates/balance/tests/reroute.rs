@@ -32,6 +32,7 @@ fn layers() -> impl Strategy<Value = Layer> {
                 groups,
                 top_groups: k,
                 ranks_by_best: false,
+                leaves_full_groups: false,
             });
             let limit = limit.map(|limit| GroupLimit { top_groups: 1.max(limit.top_groups - 1), ..limit });
             let room_e = draw("room", experts, 1 + (1 + seed as usize % 4) * tokens * k / experts).collect();
@@ -111,6 +112,15 @@ proptest! {
     }
 
     #[test]
+    fn so_they_do_if_tokens_leave_full_groups(mut layer in layers(), part_tokens in 1..40usize) {
+        let groups = (2..).find(|groups| layer.bias_e.len() % groups == 0).unwrap();
+        layer.limit = Some(GroupLimit { groups, top_groups: 1 + part_tokens % (groups - 1), ..ONE_OF_THREE });
+        let mut chosen_tk = layer.chosen_tk.clone();
+        reroute(&layer.scores_te, &layer.bias_e, layer.limit, &mut chosen_tk, &mut layer.room_e.clone());
+        prop_assert_eq!(layer.in_parallel(part_tokens).0, chosen_tk);
+    }
+
+    #[test]
     fn one_full_expert_takes_one_try_and_none_takes_none(layer in layers(), part_tokens in 1..40usize) {
         let mut layer = Layer { room_e: vec![1000; layer.bias_e.len()], ..layer };
         prop_assert_eq!(layer.in_parallel(part_tokens).1, 0);
@@ -126,4 +136,29 @@ fn scores_that_are_not_finite_still_find_distinct_experts() {
         assert_eq!(reroute(&[bad; 4], &[0.0; 4], None, &mut chosen_k, &mut [0, 0, 5, 5]), 2);
         assert_eq!(chosen_k, [2, 3]);
     }
+}
+
+const ONE_OF_THREE: GroupLimit =
+    GroupLimit { groups: 3, top_groups: 1, ranks_by_best: false, leaves_full_groups: true };
+
+fn experts_of_a_token_in_the_first_group(mut room_e: [u64; 6]) -> [u32; 2] {
+    let mut chosen_k = [0, 1];
+    reroute(&[0.6, 0.5, 0.4, 0.3, 0.2, 0.1], &[0.0; 6], Some(ONE_OF_THREE), &mut chosen_k, &mut room_e);
+    chosen_k
+}
+
+#[test]
+fn a_token_leaves_a_full_group_for_the_best_that_takes_all_its_choices() {
+    assert_eq!(experts_of_a_token_in_the_first_group([0, 0, 1, 1, 1, 1]), [2, 3]);
+    assert_eq!(experts_of_a_token_in_the_first_group([0, 0, 1, 0, 1, 1]), [4, 5]);
+    assert_eq!(experts_of_a_token_in_the_first_group([0, 0, 1, 0, 1, 0]), [2, 1]);
+}
+
+#[test]
+#[should_panic(expected = "see docs/known-issues.md")]
+fn nothing_is_dropped_while_another_group_has_room() {
+    assert!(
+        !experts_of_a_token_in_the_first_group([1, 0, 1, 1, 1, 1]).contains(&1),
+        "see docs/known-issues.md"
+    );
 }

@@ -329,13 +329,14 @@ impl Engine for TorchEngine {
         state: &mut [f32],
     ) -> Result<(), EngineError> {
         assert!(matches!(chunk, ChunkId::Expert { .. }), "a dense chunk would skip all its tensors");
-        self.update_trained(chunk, step, gradient, &BTreeSet::new(), state)
+        self.update_trained(chunk, step, 0, gradient, &BTreeSet::new(), state)
     }
 
     fn update_trained(
         &self,
         chunk: ChunkId,
         step: u64,
+        _skipped: u64,
         gradient: &[f32],
         trained: &BTreeSet<u16>,
         state: &mut [f32],

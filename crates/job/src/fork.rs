@@ -212,6 +212,7 @@ impl Job {
         }
         spec.find_eval_sets(|key, path| open_data(key, path).map(|set| set.path().to_owned()))?;
         spec.eval.digests = spec.digests_of_sets_in(&made.unwrap_or(self).spec);
+        spec.settle_later_rules(made.map(|made| &made.spec).into_iter().chain([&parent]));
         let step = point.step;
         spec.fork = Some(point);
         if named.get("data").is_some_and(|it| it.get("skip_steps").is_some()) {

@@ -53,6 +53,9 @@ impl Job {
         } else if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(true);
         }
+        if spec.fork.is_none() {
+            spec.settle_later_rules(earlier.map(|job| &job.spec));
+        }
         spec.align_chunks(earlier.map(|job| &job.spec))?;
         if spec.fork.is_none() && earlier.and_then(|job| job.spec.probe()).is_none() {
             spec.accept_running_as_written();
@@ -100,6 +103,9 @@ impl Job {
             job.spec.model.frozen_in_f32 = None;
             jobs.push(job);
         }
+        for job in jobs.clone().into_iter().filter(|job| job.spec.names_later_rules()) {
+            jobs.push(Self { spec: job.spec.without_later_rules(true), ..job });
+        }
         jobs
     }
 
@@ -112,6 +118,7 @@ impl Job {
             spec.model.frozen_in_f32.get_or_insert_default();
         }
         spec.pin_rounding();
+        spec.pin_later_rules();
         if spec.expects_tiny_gradients() {
             spec.numerics.tiny_gradients.get_or_insert(false);
         }

@@ -23,6 +23,7 @@ mod init_defaults;
 mod init_tokenizer;
 mod job;
 mod key_order;
+mod later_rules;
 mod limits;
 mod lost_folder;
 mod model;

@@ -44,7 +44,12 @@ impl JobSpec {
             Some(probe) => (probe.groups, probe.top_groups, probe.ranks_groups_by_best),
             None => (self.model.expert_groups, self.model.top_groups, false),
         };
-        (groups != top_groups).then_some(GroupLimit { groups, top_groups, ranks_by_best })
+        (groups != top_groups).then_some(GroupLimit {
+            groups,
+            top_groups,
+            ranks_by_best,
+            leaves_full_groups: self.balance.leaves_full_groups == Some(true),
+        })
     }
 
     /// The tensors of the job's own model, if it has one. This never fails for a bound job.

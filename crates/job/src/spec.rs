@@ -133,7 +133,7 @@ impl JobSpec {
         spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };
         spec.paths_mut().for_each(|(_, path)| path.clear());
         spec.model.code.iter_mut().for_each(PathBuf::clear);
-        spec
+        spec.without_later_rules(false)
     }
 
     /// Whether it has a key that processes of protocol 14 cannot read.
@@ -141,6 +141,7 @@ impl JobSpec {
         self.data.carries_quotas.is_some()
             || self.model.frozen_in_f32.is_some()
             || self.has_own_model_of_protocol_15()
+            || self.names_later_rules()
             || self
                 .data
                 .position
@@ -351,6 +352,8 @@ pub struct EvalConfig {
     /// Binding fills in their digests.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub digests: BTreeMap<String, String>,
+    /// Whether rows travel in `bf16` if `exchange.precision` is `int8`, which shifts a trained model's loss by about 0.2%.
+    pub fine_rows: Option<bool>,
 }
 
 impl EvalConfig {
@@ -362,7 +365,7 @@ impl EvalConfig {
 
 impl Default for EvalConfig {
     fn default() -> Self {
-        Self { every: 100, tokens: 65_536, sets: BTreeMap::new(), digests: BTreeMap::new() }
+        Self { every: 100, tokens: 65_536, sets: BTreeMap::new(), digests: BTreeMap::new(), fine_rows: None }
     }
 }
 
@@ -374,6 +377,8 @@ pub struct SpikesConfig {
     // It keeps a bad batch out of the weights, with no rollback. It is off because it changes the result, and may skip a
     // few sound steps. Set it to 6 for long runs on data that nobody has read. See journal/decisions/step/loss-spikes.md.
     pub skip_above: Option<f64>,
+    /// Whether skipped updates are counted, so that AdamW leaves them out of its steps and a run of them has an exact limit.
+    pub counts_skips: Option<bool>,
 }
 
 impl SpikesConfig {

@@ -141,10 +141,12 @@ pub trait Engine: Send + Sync {
     ) -> Result<(), EngineError>;
 
     /// The same, given the step's [`trained`](crate::ChunkGradient::trained) tensors. An engine may skip the others.
+    /// So many earlier steps were `skipped`, which matters to an optimizer that does not count its updates itself.
     fn update_trained(
         &self,
         chunk: ChunkId,
         step: u64,
+        _skipped: u64,
         gradient: &[f32],
         _trained: &BTreeSet<u16>,
         state: &mut [f32],

@@ -55,8 +55,12 @@ impl Controller {
         if !(1..=experts).contains(&top_k) {
             return Err(value_error(format!("top_k is {top_k}; it must be from 1 to the {experts} experts")));
         }
-        let group_limit =
-            groups.map(|(groups, top_groups)| GroupLimit { groups, top_groups, ranks_by_best: false });
+        let group_limit = groups.map(|(groups, top_groups)| GroupLimit {
+            groups,
+            top_groups,
+            ranks_by_best: false,
+            leaves_full_groups: true,
+        });
         if group_limit.is_some_and(|limit| !limit.suits(experts, top_k)) {
             return Err(value_error("groups must have 2 or more experts each, and top_groups top_k in all"));
         }

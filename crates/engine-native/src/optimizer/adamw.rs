@@ -20,10 +20,11 @@ pub(crate) struct AdamW {
 }
 
 impl AdamW {
-    /// `step` counts from 1, in a job of `steps`.
-    pub fn new(path: Path, config: &OptimizerConfig, step: u64, steps: u64) -> Self {
+    /// `step` counts from 1, in a job of `steps`. So many earlier ones were `skipped`, and left the moments as they were.
+    pub fn new(path: Path, config: &OptimizerConfig, step: u64, steps: u64, skipped: u64) -> Self {
         let learning_rate = config.learning_rate(step, steps);
-        let [first_bias, second_bias] = config.betas.map(|beta| 1.0 - math::pow(beta, step as f64));
+        let [first_bias, second_bias] =
+            config.betas.map(|beta| 1.0 - math::pow(beta, step.saturating_sub(skipped) as f64));
         Self {
             path,
             betas: config.betas.map(|beta| beta as f32),

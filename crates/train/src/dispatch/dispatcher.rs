@@ -57,7 +57,7 @@ impl Dispatcher {
         plan: DispatchPlan,
     ) -> Result<(Self, Vec<TokenChunk>), TrainError> {
         let (context, layout) = (batch.context, batch.layout);
-        let (ranks, format) = (context.hosts_of(layer).to_vec(), context.format);
+        let (ranks, format) = (context.hosts_of(layer).to_vec(), batch.format());
         let (top_k, holders_e) =
             (context.model().top_k, context.holders.of_layer(context.group(), layer).to_vec());
         let macs = permuting_macs(batch, &chunks);
@@ -191,7 +191,7 @@ impl Dispatcher {
 
 fn permuting_macs(batch: &Batch, chunks: &[TokenChunk]) -> usize {
     let assignments: usize = chunks.iter().map(|chunk| chunk.experts_tk.len()).sum();
-    assignments * batch.context.format.bytes() * PERMUTING_MACS_PER_BYTE
+    assignments * batch.format().bytes() * PERMUTING_MACS_PER_BYTE
 }
 
 fn sum_routed(chunks: &[TokenChunk], top_k: usize) -> AssignmentSum {

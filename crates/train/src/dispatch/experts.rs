@@ -108,7 +108,7 @@ impl Experts {
         let (context, at) = (batch.context, Place { microbatch: microbatch.number, layer });
         let receive = async |rank| {
             let parts = batch.peers.receive(rank, Address::Dispatch(at)).await?;
-            Inbound::open(rank, parts, context.format, context.model().experts).ok_or_else(|| garbled(rank))
+            Inbound::open(rank, parts, batch.format(), context.model().experts).ok_or_else(|| garbled(rank))
         };
         let holders = batch.token_holders.of(microbatch.number, layer);
         let mut inbound = try_join_all(holders.iter().map(|holder| receive(holder.rank))).await?;
@@ -120,7 +120,7 @@ impl Experts {
             engine: context.engine.clone(),
             sampling: batch.sampling(layer).clone(),
             layer,
-            format: context.format,
+            format: batch.format(),
             chunk_rows: batch.layout.expert_chunk_rows,
             unit_keys: batch.is_training.then(|| batch.unit_keys("expert chunk").fork(layer as u64)),
             inbound,

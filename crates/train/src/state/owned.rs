@@ -39,6 +39,8 @@ pub(crate) struct Update {
     pub engine: Arc<dyn Engine>,
     pub scales: GradientScales,
     pub step: u64,
+    /// See [`LoggedGradient::skipped`].
+    pub skipped: u64,
     /// From the gradient of the summed loss to the clipped mean.
     pub gradient_factor: f64,
     pub is_logged: bool,
@@ -127,18 +129,20 @@ impl OwnedChunk {
         if let Some(hash) = self.frozen_hash {
             return Ok(Updated { hash, not_finite_at: None, entry: None });
         }
-        let Update { engine, scales, step, gradient_factor, is_logged, tamper } = update;
+        let Update { engine, scales, step, skipped, gradient_factor, is_logged, tamper } = update;
         let (exponents, parameters) = (self.working.gradient_exponents().to_vec(), self.working.parameters());
         let ChunkGradient { sums, trained, .. } = gradient;
         let is_skipped = *gradient_factor == SKIPPED_UPDATE;
         let sums = if is_skipped { Vec::new() } else { sums };
-        let gradient = LoggedGradient { step: *step, factor: *gradient_factor, exponents, sums };
+        let gradient =
+            LoggedGradient { step: *step, skipped: *skipped, factor: *gradient_factor, exponents, sums };
         let mean = mean_gradient(&gradient, parameters);
         self.working.check()?;
         let entry = is_logged.then(|| gradient.encode()).map(|bytes| (bytes.clone(), blake3::hash(&bytes)));
         drop(gradient);
         let read_back = |(bytes, _): &(Bytes, _)| {
-            let logged = LoggedGradient::decode(&mut &bytes[..], parameters).filter(|it| it.step == *step);
+            let logged = LoggedGradient::decode(&mut &bytes[..], parameters)
+                .filter(|it| (it.step, it.skipped) == (*step, *skipped));
             logged
                 .map(|logged| mean_gradient(&logged, parameters))
                 .ok_or(TaskError::Corrupt("a logged gradient"))
@@ -152,7 +156,7 @@ impl OwnedChunk {
         }
         let apply = |mean, state: &mut [f32]| match is_skipped {
             true => Ok(()),
-            false => engine.update_trained(self.id, *step, mean, &trained, state),
+            false => engine.update_trained(self.id, *step, *skipped, mean, &trained, state),
         };
         let outcome = apply(logged_mean.as_ref().unwrap_or(&mean), &mut twin).and(apply(&mean, values));
 

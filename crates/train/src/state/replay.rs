@@ -56,7 +56,16 @@ impl Replaying<'_> {
                 continue;
             }
             let mean = mean_gradient(&gradient, parameters);
-            self.engine.update(self.id, gradient.step, &mean, &mut self.values).ok()?;
+            self.engine
+                .update_trained(
+                    self.id,
+                    gradient.step,
+                    gradient.skipped,
+                    &mean,
+                    &Default::default(),
+                    &mut self.values,
+                )
+                .ok()?;
         }
         Some(())
     }

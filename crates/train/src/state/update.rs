@@ -19,6 +19,7 @@ use super::{GradientScales, Gradients, State};
 use crate::TrainError;
 use crate::context::Context;
 use crate::exec::{Phase, Priority, Task};
+use crate::outliers::skipped_updates;
 use crate::replicas::Copies;
 
 /// While the saver still reads a smaller state than this, an update copies it. For a larger one the update waits.
@@ -63,6 +64,7 @@ impl State {
             engine: context.engine.clone(),
             scales: self.scales,
             step: self.step,
+            skipped: skipped_updates(&self.controllers[0].annex),
             gradient_factor,
             is_logged: self.is_logged,
             tamper: context.checks.tamper,
