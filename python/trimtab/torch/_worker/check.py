@@ -469,7 +469,7 @@ class _Comparison:
                 for factor in _FACTORS:
                     scale([it for it in scaled if id(it[2]) in values], factor)
                     given = marker.globals()
-                    self._run_unguarded()
+                    self._run_alone(is_guarded=False)
                     values -= {id(now[it][0]) for it in names.intersection(changed(given, marker.globals()))}
                     as_left.restore()
                 return [it for it in scaled if id(it[2]) not in values]
@@ -515,10 +515,20 @@ class _Comparison:
                         "Let it depend on the weights, their gradients and `optimizer.state` alone"
                     )
 
-    def _run_unguarded(self) -> None:
+    def _refuse_variables_of_experts(self) -> None:
+        """Experts do not see what a pass assigns. The guard names such a variable, once a pass has run to its end."""
+        assert isinstance(self.worker.guard, TrialGuard)
+        try:
+            self._run_alone(is_guarded=True)
+            self.worker.guard.finish()
+        except UnsupportedModel as refusal:
+            if str(refusal).startswith(SHARED):
+                raise
+
+    def _run_alone(self, is_guarded: bool) -> None:
         inputs_BS, targets_BS = (it[:1] for it in self._batch())
         this = self.worker.start_pass(UNIT, self.step, inputs_BS, targets_BS, True, WithoutRandomness(self.halves))
-        this.is_guarded, this.is_silent = False, True
+        this.is_guarded, this.is_silent = is_guarded, True
         take, self.worker.take_gradient = self.worker.take_gradient, lambda *_: None
         try:
             self.worker.run_without_host(this)
@@ -649,6 +659,8 @@ class _Comparison:
         if isinstance(first, _RuinedByRounding):
             with _refusing(when):
                 raise first
+        if isinstance(first, _ExpertsDiffer):
+            self._refuse_variables_of_experts()
         self._refuse_views(is_training)
         with contextlib.suppress(AssertionError, LookupError, RuntimeError, TypeError, ValueError):
             self._refuse_reading_bias(self.step, metrics_alone=False)
