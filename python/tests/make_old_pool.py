@@ -39,18 +39,24 @@ SHARED = """
 optimizer.eps = 1e-15
 model = {{ hidden = 16, layers = 6, seq_len = 16, experts = 4, expert_width = 8, shared_experts = 1, router_projection = false, init_std = {} }}
 """
-TINY = SHARED.format(0.0001) + "optimizer.lr = 0.3\noptimizer.warmup_steps = 1\nnumerics.tiny_gradients = false\nseed = 1\n"
+TINY = (
+    SHARED.format(0.0001)
+    + "optimizer.lr = 0.3\noptimizer.warmup_steps = 1\nnumerics.tiny_gradients = false\nseed = 1\n"
+)
 PIPELINE = "parallelism = { pipeline_stages = 2, microbatch_tokens = 32 }\n"
 SPLIT_BOUNDS = {
     "split": SHARED.format(0.5) + "hosts = 2\nsave.every = 6\nsteps = 6",
     "split-pipeline": SHARED.format(0.5) + PIPELINE + "hosts = 3\nseed = 3\nsteps = 1",
 }
 # The pool is stopped within its slow fourth step, so its third is still a gradient log. The tests lack a host for it to go on.
-LOGGED = TINY + """hosts = 6
+LOGGED = (
+    TINY
+    + """hosts = 6
 min_hosts = 6
 steps = 5
 save.snapshot_every = 4
 """
+)
 RAMP = "[{ from_step = 1, tokens = 256 }, { from_step = 4, tokens = 4194304 }]"
 SHAPES = SPLIT_BOUNDS | {
     "done": NATIVE + 'hosts = 2\nbalance.overflow = "drop"\nsteps = 9',
@@ -193,10 +199,26 @@ def fill(pool):
     pool("user", "revoke", "revoked")
     states = {job["id"]: job["state"] for job in pool("queue")}
     logs = {job: pool("logs", job) for job in states}
-    pool("submit", write_job("logged", pool.folder, pool.folder), f"--set=tokens_per_step={RAMP}", "--id=logged", "--no-wait")
+    pool(
+        "submit",
+        write_job("logged", pool.folder, pool.folder),
+        f"--set=tokens_per_step={RAMP}",
+        "--id=logged",
+        "--no-wait",
+    )
     pool.await_status("logged", lambda status: status["saved_step"] == 3)
-    answers = {"views": views, "states": states, "logs": logs, "tokens": tokens, "users": pool("user", "list")}
-    return answers | {"adapter": pool.adapter("adapters"), "sweep": pool("sweep", "show", "rates"), "logged": pool.view("logged")}
+    answers = {
+        "views": views,
+        "states": states,
+        "logs": logs,
+        "tokens": tokens,
+        "users": pool("user", "list"),
+    }
+    return answers | {
+        "adapter": pool.adapter("adapters"),
+        "sweep": pool("sweep", "show", "rates"),
+        "logged": pool.view("logged"),
+    }
 
 
 def go_on(pool, views):

@@ -12,9 +12,13 @@ from safetensors.torch import load_file
 from test_lost_own_models import call, lose_and_submit_again
 from test_own_models import EXACT, job_of, mean_loss, pool, root  # noqa: F401
 from test_plain_pytorch import prepare_data
+from test_trial import JOB
 from tiny_classes import tiny
 
 import trimtab
+from trimtab.torch import from_pretrained
+from trimtab.torch._worker.probe import describe
+from trimtab.torch._worker.worker import Worker, build
 
 
 def heldout_loss_in_transformers(keys, folder):
@@ -74,12 +78,59 @@ def test_a_job_that_began_without_absorbing_keeps_its_bias_even_if_it_is_lost(tm
     lose_and_submit_again(tmp_path, keys, digests)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-@pytest.mark.filterwarnings("ignore:.*no place for the router's bias")
-def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(root, pool, tmp_path):  # noqa: F811
+def test_a_router_with_an_input_of_its_own_is_steered_only_with_consent(root, pool, tmp_path):  # noqa: F811
     keys = job_of(root, "Olmoe", EXACT | {"model.code": MODELS / "stock", "model.args": tiny("Gemma4")})
-    job = pool.submit(keys).wait()
-    job.export(tmp_path)
-    assert heldout_loss_in_transformers(keys, tmp_path) == pytest.approx(
-        job.steps().heldout_loss[6], rel=1e-5
-    )
+    with pytest.raises(trimtab.BadInput, match="torch.allow_added_bias"):
+        pool.submit(keys)
+    job = pool.submit(keys | {"torch.allow_added_bias": True}).wait()
+    with pytest.warns(trimtab.TrimtabWarning, match="no place for the router's bias"):
+        job.export(tmp_path)
+    loss = mean_loss(from_pretrained(tmp_path), trimtab.Batches(keys).heldout()).item()
+    assert loss == pytest.approx(job.steps().heldout_loss[6], rel=1e-5)
+
+
+OWN_OPTIMIZER = """
+import torch, transformers
+
+def model(vocab):
+    return transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=vocab, **{args}))
+
+class Lookahead(torch.optim.Optimizer):
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for weight in (it for it in group["params"] if it.grad is not None):
+                state = self.state[weight]
+                slow, state["steps"] = state.setdefault("slow", weight.clone()), state.get("steps", 0) + 1
+                if group.get("is_master"):
+                    weight.copy_(slow.sub_(group["lr"] * weight.grad))
+                    continue
+                weight.sub_(group["lr"] * weight.grad)
+                if state["steps"] % group["every"] == 0:
+                    weight.copy_(slow.lerp_(weight, 0.5))
+
+def optimizer(named):
+    routers, others = ([it for name, it in named if name.endswith("mlp.gate.weight") == wanted] for wanted in (True, False))
+    return Lookahead([dict(params=routers, **{routers}), dict(params=others)], dict(lr=0.01, every=10**9))
+"""
+
+
+def write_own_optimizer(folder, routers):
+    (folder / "model.py").write_text(OWN_OPTIMIZER.format(args=FAMILIES["Olmoe"][1], routers=routers))
+
+
+@pytest.mark.parametrize(
+    "routers", [{"is_master": True}, {"every": 20}, {"lr": 0.0}, {"lr_scale": 0.0}], ids=str
+)
+def test_routers_absorb_nothing_that_their_optimizer_would_erase_or_forbid(routers, tmp_path, monkeypatch):
+    write_own_optimizer(tmp_path, routers)
+    monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
+    job = JOB | {"moves_bias": True, "allow_added_bias": True}
+    assert describe(Worker(build(job), job))["ok"]["probe"]["absorbing_routers"] == []
+
+
+def test_routers_with_a_rate_of_their_own_absorb_whatever_the_jobs_rate(root, pool, tmp_path):  # noqa: F811
+    write_own_optimizer(tmp_path, {})
+    keys = job_of(root, "Olmoe", {"model.code": tmp_path, "model.args": {}})
+    usual, zero = (pool.submit(keys | {"optimizer.lr": it}).wait() for it in (0.01, 0.0))
+    assert zero.status().digest == usual.status().digest

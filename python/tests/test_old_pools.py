@@ -11,7 +11,18 @@ from contextlib import suppress
 from pathlib import Path
 
 import pytest
-from make_old_pool import FURTHER_STEPS, HERE, KEPT_STEP, RAMP, SPLIT_BOUNDS, SWEEP, Pool, home_of, torch_platform, write_job
+from make_old_pool import (
+    FURTHER_STEPS,
+    HERE,
+    KEPT_STEP,
+    RAMP,
+    SPLIT_BOUNDS,
+    SWEEP,
+    Pool,
+    home_of,
+    torch_platform,
+    write_job,
+)
 
 from trimtab._program import find_program
 
@@ -39,7 +50,13 @@ def unpack(release, folder):
     # A moved pool keeps etcd's ports, and tests run side by side.
     layout = folder / "cluster/control/layout.json"
     layout.write_text(json.dumps(json.loads(layout.read_text()) | {"ports": {}}))
-    pool = Pool(Path(find_program()).absolute(), folder, home / "data", *UPGRADE_FLAGS[release], *POOL_FLAGS.get(release, []))
+    pool = Pool(
+        Path(find_program()).absolute(),
+        folder,
+        home / "data",
+        *UPGRADE_FLAGS[release],
+        *POOL_FLAGS.get(release, []),
+    )
     return pool, json.loads((folder / "answers.json").read_text())
 
 

@@ -389,6 +389,23 @@ def test_what_only_looks_like_that_is_accepted(name, trial):
     trial(*ACCEPTED[name])
 
 
+@pytest.mark.parametrize("gates, is_sound", [("scores.amax(-1, keepdim=True)", False), ("scores.gather(-1, chosen)", True)])
+def test_the_trial_of_a_job_without_a_capacity_says_whether_a_fork_may_have_one(gates, is_sound, trial):
+    code = f"""
+        class MyBlock(nn.Module):
+            def __init__(self):
+                super().__init__()
+                self.router, self.experts = nn.Linear(32, 4), Experts(Expert, count=4, top_k=1)
+
+            def forward(self, x):
+                scores = self.router(x).softmax(-1)
+                chosen = self.experts.choose(scores)
+                return x + self.experts(x, chosen, {gates})
+        """
+    bears = json.loads(trial(code, {"overrides_choices": False})["observed"])["bears"]
+    assert bears == ["bf16", "int8"] + ["other_choices"] * is_sound
+
+
 SETS_ITS_RATE = """
 def optimizer(named):
     made = torch.optim.SGD([it for _, it in named], momentum=0.9)

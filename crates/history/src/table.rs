@@ -275,7 +275,7 @@ mod tests {
         let mut records = vec![r#"{"update_skipped":false,"heldout":{}}"#.to_owned(); 99];
         records.push(format!(r#"{{"update_skipped":true,"heldout":{sources}}}"#));
         let table = SerializedFileReader::new(Bytes::from(export(&records).unwrap())).unwrap();
-        let rows = Vec::from_iter(table.into_iter().map(|row| row.unwrap().to_string()));
+        let rows = Vec::from_iter(table.get_row_iter(None).unwrap().map(|row| row.unwrap().to_string()));
         assert!(rows[0].starts_with("{update_skipped: false, heldout.s0: null"));
         assert!(rows[99].starts_with("{update_skipped: true") && rows[99].contains("heldout.s299: 1.5"));
     }

@@ -372,6 +372,62 @@ fn a_job_that_an_earlier_server_admitted_and_its_forks_never_run_as_written() {
     }
 }
 
+#[test]
+fn a_fork_asks_nothing_of_its_own_model_that_the_trial_has_not_found_sound() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let open = |path: &std::path::Path| trimtab_data::Dataset::open(path).map_err(JobError::from);
+    let changes =
+        ["balance.capacity_factor=2.0", "exchange.precision=bf16", "exchange.precision=int8", "steps=20"];
+    for (observed, accepted) in [
+        (r#"{"bears":["other_choices","bf16"]}"#, [true, true, false, true]),
+        (r#"{"bears":["bf16","int8"]}"#, [false, true, true, true]),
+        ("{}", [false, false, false, true]),
+    ] {
+        let keys = "exchange.precision = 'f32'\nbalance = { controller = 'aux', capacity_factor = inf }";
+        let mut spec = JobSpec::parse_saved(&format!("{keys}{OWN_MODEL}")).unwrap();
+        spec.torch.as_mut().unwrap().probe.as_mut().unwrap().observed = Some(observed.into());
+        let (job, point) =
+            (Job::bind(spec, &data).unwrap(), trimtab_job::ForkPoint { job: "parent".into(), step: 1 });
+        assert_eq!(
+            changes.map(|it| job.fork(point.clone(), &[it.into()], open).is_ok()),
+            accepted,
+            "{observed}"
+        );
+    }
+}
+
+#[test]
+fn only_a_new_job_gets_the_later_rules_that_matter_to_it() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let open = |path: &std::path::Path| trimtab_data::Dataset::open(path).map_err(JobError::from);
+    let fork = |job: &Job, change: &str| {
+        job.fork(trimtab_job::ForkPoint { job: "parent".into(), step: 1 }, &[change.into()], open).unwrap()
+    };
+    let rules = |job: &Job| [job.spec.spikes.counts_skips, job.spec.balance.leaves_full_groups];
+    let parse = |keys| JobSpec::parse(&format!("steps = 10\ndata.path = 'data'\n{keys}"), &[]).unwrap();
+    let plain = Job::bind(parse(""), &data).unwrap();
+    assert_eq!(
+        [rules(&plain), rules(&fork(&plain, "spikes.skip_above=6"))],
+        [[None, None], [Some(true), None]]
+    );
+
+    let sent = parse(
+        "spikes.skip_above = 6\nmodel = { family = 'glm4_moe', expert_groups = 4, top_groups = 1, top_k = 2 }",
+    );
+    let new = Job::bind(sent.clone(), &data).unwrap();
+    let mut old = new.clone();
+    (old.spec.spikes.counts_skips, old.spec.balance.leaves_full_groups) = (None, None);
+    assert!(new.spec.has_keys_of_protocol_15() && new.fingerprint() != old.fingerprint());
+    assert!(new.as_earlier_versions_bound_it(None).contains(&old));
+    for (job, rule) in [(new, Some(true)), (old, None)] {
+        assert_eq!(Job::bind_again(sent.clone(), &data, Some(&job)).unwrap(), job);
+        assert_eq!(Job::bind(job.spec_to_submit(), &data).unwrap().fingerprint(), job.fingerprint());
+        assert_eq!(rules(&fork(&job, "steps=20")), [rule; 2]);
+    }
+}
+
 /// N1263. Each of the two submissions is within the limit.
 #[test]
 fn the_first_probe_counts_toward_the_size_of_a_job_that_is_submitted_again() {

@@ -73,3 +73,4 @@
 | [E25](e25-a-browser-sends-its-token.md) | A browser sends its token to whoever takes the port. |
 | [CT6, CT7, CT8, CT15](ct6-ct7-ct8-ct15-two-jobs-with-the-same-values.md) | A sweep mixed two jobs that had the same values. |
 | [CT9, OP1, OP3, OP4](ct9-op1-op3-op4-sweeps-across-releases-and-pools.md) | Sweeps went wrong across releases, pools and restores. |
+| [RN11, RN18](rn11-rn18-columns-of-an-export.md) | `steps --parquet` left out a boolean, and refused many sources. |

@@ -16,3 +16,4 @@
 | [Y8](y8-batch-passed-twice.md) | Under `steer`, a batch that was passed twice was recomputed with the wrong routes. |
 | [Y16](y16-steer-after-saving.md) | `steer` did not go on exactly after saving. |
 | [Y17](y17-projected-vector.md) | `project_routers` projected the wrong vector. |
+| [SP6](sp6-choices-kept-each-other-in-a-full-group.md) | With groups of experts, assignments were dropped while many experts had room. |

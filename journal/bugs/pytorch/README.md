@@ -69,3 +69,7 @@
 | [Y20](y20-terms-under-a-mask.md) | On chat data, a term of `add_loss` was trained with other weights than it was reported with. |
 | [CN1, CN2, CN3](cn1-cn2-cn3-tables-for-a-model.md) | Settings changed the tables that `model()` gets. |
 | [E28](e28-memory-of-no-process.md) | A job's code can hold memory that is not measured. |
+| [PT1, E14](pt1-e14-passes-shared-global-variables.md) | Passes read each other's global variables, and wrong steps were saved. |
+| [PT2, PT4, PT5](pt2-pt4-pt5-absorbing-with-an-own-optimizer.md) | Absorbing the bias took no notice of the user's optimizer. |
+| [PT3](pt3-a-fork-without-a-trial.md) | A fork that added a capacity gave tokens the gate of another expert. |
+| [E16](e16-a-bias-that-transformers-skips.md) | Stock transformers routed an export without its bias. |

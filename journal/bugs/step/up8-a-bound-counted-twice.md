@@ -12,4 +12,6 @@
 
 **Cost.** The protocol is 15, and `verify` may compute a step twice.
 
-**Not done.** No stored pool of `1e2aad9c` with such a step is among the fixtures yet, so no test covers its `verify` or the replay of its gradient log.
+**Stored steps.** `test_old_pools.py` verifies, forks and replays steps of `1e2aad9c` that have such bounds.
+
+**Elsewhere.** Deliveries and carried work add whole bounds, the overlapping update reads none, and the PyTorch engine makes the same calls on any hosts.

@@ -18,3 +18,5 @@
 | [N1240](n1240-a-new-client-and-an-old-pool.md) | A job that a new client gave to an old pool could stall for good after the upgrade. |
 | [UP9, MD7](up9-md7-a-removed-key.md) | A job file with a key removed was taken for the job that had it. |
 | [UP4, MD1, CL9, AR10](up4-md1-cl9-ar10-a-job-needed-its-folder.md) | A job could not be resumed or changed once its `init.path` was gone. |
+| [TL10, TL11](tl10-tl11-verify-and-split-bounds.md) | `verify` called a sound step of `1e2aad9c` wrong. |
+| [UP7](up7-two-values-of-busiest-host.md) | Steps that `14289529` had sealed had two values of `busiest_host`. |

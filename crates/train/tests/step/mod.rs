@@ -10,6 +10,7 @@ mod frozen;
 mod golden;
 mod hand_over;
 mod heldout;
+mod later_rules;
 mod lots;
 mod lull;
 mod overlap;

@@ -29,7 +29,10 @@ class _Values(Attributes):
 
     def restore(self) -> None:
         # Python gives a package its submodule only at the first import.
-        imported = [(it, {name: one for name, one in it.items() if isinstance(one, ModuleType)}) for it in self._packages]
+        imported = [
+            (it, {name: one for name, one in it.items() if isinstance(one, ModuleType)})
+            for it in self._packages
+        ]
         super().restore()
         for package, modules in imported:
             package.update(modules | package)
