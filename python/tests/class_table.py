@@ -143,7 +143,7 @@ def run(keys, folder, hosts):
 @torch.no_grad()
 def check_steered(keys, folder):
     """Returns what loads the export."""
-    keys = {key: it for key, it in keys.items() if key != "balance"}
+    keys = {key: it for key, it in keys.items() if key != "balance"} | {"torch.allow_added_bias": True}
     one, three = run(keys, folder / "one", 1), run(keys, folder / "export", 3)
     assert [it["digest"] for it in one] == [it["digest"] for it in three], "the digests differ"
     heldout = trimtab.Batches(keys).heldout()

@@ -52,7 +52,7 @@ def root(tmp_path_factory):
 
 
 def export(root, name, model, then=lambda job: None):
-    keys = {"steps": 4, "tokens_per_step": 256, "eval.tokens": 64, "data.path": root / "data"}
+    keys = {"steps": 4, "tokens_per_step": 256, "eval.tokens": 64, "data.path": root / "data", "torch.allow_added_bias": True}
     with trimtab.Cluster(root / f"{name}-cluster", hosts=2, data_roots=[root]) as pool, warnings.catch_warnings():
         warnings.filterwarnings("ignore", ".*no place for the router's bias")
         (job := pool.submit(keys | {"model": model | {"seq_len": 32}}).wait()).export(root / name)
