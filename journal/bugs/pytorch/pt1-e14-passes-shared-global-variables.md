@@ -6,7 +6,7 @@
 
 **Cause.** A worker put back only the modules' attributes when a pass woke.
 
-**Fix.** `turns.py` gives each pass its own global variables, closures, containers and renewed arrays. Its changes reach others only when it ends. At first the trial then no longer named a variable that experts read, so it now asks the guard.
+**Fix.** `turns.py` gives each pass its own global variables, closures, containers and renewed arrays. Its changes reach others only when it ends. At first the trial then no longer named a variable that experts read, so it now asks the guard. The first version also removed the names that the compiler adds to a file, which an existing test showed.
 
 **Test.** `test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned`.
 

@@ -82,10 +82,14 @@ def touched(before: Marks, after: Marks) -> set[str]:
     }
 
 
+def is_of_a_file(container: Any) -> bool:
+    """Whether it holds the global variables of a file or a package."""
+    return isinstance(container, dict) and "__spec__" in container
+
+
 def is_too_large(container: Any) -> bool:
     """Whether it has more items than are looked at. A file's global variables never have."""
-    is_of_file = isinstance(container, dict) and "__builtins__" in container
-    return isinstance(container, _MUTABLE) and len(container) > _ITEMS_MAX and not is_of_file
+    return isinstance(container, _MUTABLE) and len(container) > _ITEMS_MAX and not is_of_a_file(container)
 
 
 class Marker:

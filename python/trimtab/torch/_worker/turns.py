@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import contextlib
 from collections.abc import Callable, Iterator
-from types import ModuleType
 from typing import Any
 
 import numpy
@@ -16,7 +15,7 @@ import torch
 from torch import Tensor
 
 from .._trace import Attributes
-from .marks import is_too_large
+from .marks import is_of_a_file, is_too_large
 
 
 class _Values(Attributes):
@@ -24,18 +23,15 @@ class _Values(Attributes):
 
     def __init__(self, containers: list[Any], arrays: list[Any]) -> None:
         super().__init__((), containers)
-        self._packages = [it for it in containers if isinstance(it, dict) and "__path__" in it]
+        self._files = list(filter(is_of_a_file, containers))
         self._arrays = [(it, it.detach().clone() if isinstance(it, Tensor) else it.copy()) for it in arrays]
 
     def restore(self) -> None:
-        # Python gives a package its submodule only at the first import.
-        imported = [
-            (it, {name: one for name, one in it.items() if isinstance(one, ModuleType)})
-            for it in self._packages
-        ]
+        # An import or the compiler defines a name only once, so none is removed.
+        defined = [(it, it.copy()) for it in self._files]
         super().restore()
-        for package, modules in imported:
-            package.update(modules | package)
+        for variables, before in defined:
+            variables.update(before | variables)
         for current, saved in self._arrays:
             # One that cannot be written to has not changed, but it differs from itself if it holds a NaN.
             with contextlib.suppress(RuntimeError, ValueError):
