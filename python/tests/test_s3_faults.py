@@ -140,6 +140,30 @@ def test_an_outage_does_not_make_initial_weights_bad_input(bucket, tuning, tmp_p
         cluster.submit(tuning).wait(timeout=600)
 
 
+def test_a_client_that_has_missed_a_config_during_an_outage_reads_it_again(
+    bucket, tuning, tmp_path, monkeypatch
+):
+    sizes = {
+        "num_experts": 4,
+        "num_experts_per_tok": 2,
+        "moe_intermediate_size": 8,
+        "shared_expert_intermediate_size": 8,
+    }
+    for file in test_upcycle.save(tmp_path / "qwen", "qwen2_moe", **sizes).iterdir():
+        bucket.client.put_object(Bucket="lab", Key=f"qwen/{file.name}", Body=file.read_bytes())
+    is_down = True
+
+    def until_the_server_asks(request):
+        nonlocal is_down
+        is_down &= "Credential=client/" in request["HTTP_AUTHORIZATION"]
+        return is_down and (503, "SlowDown")
+
+    with trimtab.Cluster(tmp_path / "pool", hosts=2) as cluster:
+        monkeypatch.setenv("AWS_ACCESS_KEY_ID", "client")
+        meddle(bucket, until_the_server_asks)
+        cluster.submit(tuning | {"init.path": "s3://lab/qwen"}).wait(timeout=600)
+
+
 def test_a_tensor_that_takes_long_to_arrive_is_read_in_one_generation(bucket, tuning, tmp_path):
     moto, names, slow = bucket.moto, set(), []
 

@@ -110,7 +110,11 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     if let Some(name) = args.job.hub_name()? {
         args.job.fetch(&name, output)?;
     }
-    let job = load(&args.job, &args.cluster, args.dir.as_deref())?;
+    let load = || load(&args.job, &args.cluster, args.dir.as_deref());
+    let job = match load() {
+        Err(failure) if args.job.may_have_missed_its_model(&failure) => load()?,
+        loaded => loaded?,
+    };
     job.spec.truncation_warning().inspect(|warning| output.note(format_args!("warning: {warning}")));
     note_engine(&job.spec, output);
     if let Some(speeds) = args.dry_run.speeds() {

@@ -104,8 +104,18 @@ impl JobFile {
 
     /// The job's `init.path`, if that is no folder here and could be a model's name on the hub.
     pub fn hub_name(&self) -> Outcome<Option<HubName>> {
-        let path = JobSpec::init_path_of_file(&self.path, self.text()?, &self.overrides()).bad_input()?;
-        Ok(path.and_then(|path| HubName::of(&path)))
+        Ok(self.init_path()?.and_then(|path| HubName::of(&path)))
+    }
+
+    /// Whether `failure` may come from an outage of S3 that has ended. The job was then read without its `config.json`.
+    pub fn may_have_missed_its_model(&self, failure: &Failure) -> bool {
+        let (Failure::BadInput(error) | Failure::Other(error)) = failure;
+        error.to_string().contains("`init.path` holds a ")
+            && self.init_path().ok().flatten().is_some_and(|path| trimtab_data::is_s3(&path))
+    }
+
+    fn init_path(&self) -> Outcome<Option<PathBuf>> {
+        JobSpec::init_path_of_file(&self.path, self.text()?, &self.overrides()).bad_input()
     }
 
     /// Makes the `attempt` again with the hub's model, if it has failed for lack of a folder at `init.path`. A relative
@@ -115,7 +125,10 @@ impl JobFile {
         output: Output,
         mut attempt: impl AsyncFnMut() -> Outcome<T>,
     ) -> Outcome<T> {
-        let outcome = attempt().await;
+        let outcome = match attempt().await {
+            Err(failure) if self.may_have_missed_its_model(&failure) => attempt().await,
+            outcome => outcome,
+        };
         let Err(Failure::BadInput(error) | Failure::Other(error)) = &outcome else { return outcome };
         let Ok(Some(name)) = self.hub_name() else { return outcome };
         let complaint = error.to_string();
