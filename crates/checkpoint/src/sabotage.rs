@@ -59,6 +59,12 @@ pub enum Bug {
     AdoptsAFencedGeneration,
     /// A new leader commits an adopted generation's first step on rank 0's word alone.
     TrustsAnAdoptedStep,
+    /// A host is released although a successor is about to start on it.
+    ReleasesASuccessorsHost,
+    /// An adopted step, a fork or a restore counts the copies on hosts that have a notice.
+    ConfirmsOnLeavingHosts,
+    /// A hand-over counts the copies on drained hosts.
+    HandsOverToDrainedHosts,
 }
 
 #[cfg(feature = "sabotage")]

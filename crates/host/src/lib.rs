@@ -318,7 +318,10 @@ async fn follow_orders(
             order = orders.next() => match order {
                 None => return false,
                 Some(Err(failure)) => drop(reports.send(failure).await),
-                Some(Ok(Order::Leave)) => return true,
+                Some(Ok(Order::Leave)) => {
+                    tracing::debug!(target: "hand_over", may_leave = true);
+                    return true;
+                }
                 Some(Ok(Order::CallStandbys)) => _ = roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR),
                 Some(Ok(Order::Adopt(id, saved_step))) => {
                     let Some(repeated) = last_work.lock().adopt(&id, saved_step) else { return false };

@@ -28,6 +28,8 @@ pub struct Aim {
     /// The disruption that waits until that count is passed.
     pub at_stage: Option<(usize, Node, Disruption)>,
     pub waste: Waste,
+    /// The hosts that have been told that they may leave.
+    pub let_go: Vec<Node>,
     newest_step_begun: u64,
 }
 
@@ -69,6 +71,7 @@ impl<S: Subscriber> Layer<S> for Markers {
             "begins" => step_begun = format!("{value:?}").parse::<u64>().ok(),
             "rank" => is_rank_0 = format!("{value:?}") == "0",
             "stage" => is_stage = true,
+            "may_leave" => self.0.lock().let_go.extend(running().map(|life| life.node)),
             _ => {}
         });
         let Some(life) = running() else { return };

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_protocol as protocol;
 
 use crate::state::jobs::suitability::stable_holders;
@@ -53,7 +54,7 @@ impl State {
 
     /// Whether a job computes on the host, writes to it, is about to do so, or is about to count its copies.
     pub fn has_duty(&self, host: &HostId) -> bool {
-        let may_serve_a_successor = !self.is_out_of_time(host);
+        let may_serve_a_successor = !self.is_out_of_time(host) && !planted(Bug::ReleasesASuccessorsHost);
         self.jobs.values().any(|JobEntry { live, .. }| {
             let serves_a_successor = live.awaited_by_successor.contains(host)
                 || live.successor.as_ref().is_some_and(|successor| successor.has(host));
@@ -70,7 +71,7 @@ impl State {
 
     /// Whether it has been released, or may be at any moment, so that not even a successor may start with it.
     pub(super) fn may_be_released(&self, host: &HostId) -> bool {
-        self.hosts[host].drained
+        self.hosts[host].drained && !planted(Bug::ReleasesASuccessorsHost)
             || self.is_out_of_time(host)
             || self.notice(host).is_some_and(|notice| notice.is_let_go)
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::{HostInventory, Inventory};
@@ -24,6 +25,7 @@ pub(crate) async fn complete_copies<'a>(
 ) -> Result<BTreeSet<HostId>, (&'a FileId, usize)> {
     let stays = |host: &HostInventory| {
         !host.gone.is_cancelled() && term.state().hosts.get(&host.peer.id).is_some_and(|it| !it.is_leaving())
+            || planted(Bug::ConfirmsOnLeavingHosts) && !host.draining
     };
     let inventory = &inventory.of_job(job).counting_only(stays);
     let enough = |file: &'a FileId, holders: Vec<usize>| match inventory.are_too_few(&holders, copies) {

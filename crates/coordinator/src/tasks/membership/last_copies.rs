@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_checkpoint::{HostId, JobId};
 
@@ -62,7 +63,7 @@ impl Newest {
 pub(super) fn receivers(state: &State) -> BTreeSet<HostId> {
     let without_notice = |is_draining: bool| {
         let is_fit = |id: &&HostId| {
-            state.hosts[*id].draining == is_draining
+            (state.hosts[*id].draining == is_draining || planted(Bug::HandsOverToDrainedHosts))
                 && state.session(id).is_some_and(|it| it.notice.is_none())
         };
         BTreeSet::from_iter(state.hosts.keys().filter(is_fit).cloned())

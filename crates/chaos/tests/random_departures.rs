@@ -1,0 +1,54 @@
+//! A fixed share of the seeds of `trimtab-chaos sim --departures`, and the proof that they can fail.
+
+use std::sync::LazyLock;
+
+use rayon::prelude::*;
+use tracing_subscriber::filter::Targets;
+use trimtab_chaos::history::Violation;
+use trimtab_chaos::sim::{Scenario, Simulator};
+use trimtab_checkpoint::sabotage::{Bug, plant};
+
+const SEEDS: u64 = 60;
+/// A planted bug must show within this many seeds.
+const SEEDS_TO_CATCH: u64 = 1000;
+
+static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
+
+fn run(seed: u64, bug: Option<Bug>) -> Vec<Violation> {
+    plant(bug);
+    let outcome = SIMULATOR.run_departures(seed, &Scenario::for_departures(seed), &Targets::new());
+    plant(None);
+    outcome.violations
+}
+
+#[test]
+fn no_step_is_lost_with_the_hosts_that_were_released() {
+    LazyLock::force(&SIMULATOR);
+    let outcomes = (0..SEEDS).into_par_iter().map(|seed| (seed, run(seed, None)));
+    assert_eq!(outcomes.filter(|(_, broken)| !broken.is_empty()).collect::<Vec<_>>(), []);
+}
+
+fn assert_loses_a_step(bug: Bug) {
+    LazyLock::force(&SIMULATOR);
+    let is_a_loss = |violation: &Violation| violation.detail.contains("no host that stays has");
+    let catch = |seed| Some((seed, run(seed, Some(bug)).into_iter().find(is_a_loss)?));
+    let caught = (0..SEEDS_TO_CATCH).find_map(catch);
+    let (seed, violation) = caught.expect("the bug went unnoticed");
+    println!("{bug:?} is caught by seed {seed}: {violation}");
+    assert_eq!(run(seed, None), [], "the seed fails without the bug too");
+}
+
+#[test]
+fn the_release_of_a_successors_host_is_caught() {
+    assert_loses_a_step(Bug::ReleasesASuccessorsHost);
+}
+
+#[test]
+fn a_confirmation_on_leaving_hosts_is_caught() {
+    assert_loses_a_step(Bug::ConfirmsOnLeavingHosts);
+}
+
+#[test]
+fn a_hand_over_that_counts_drained_hosts_is_caught() {
+    assert_loses_a_step(Bug::HandsOverToDrainedHosts);
+}
