@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use rayon::prelude::*;
 use serde_json::Value;
-use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Phase, Testbed, Trigger};
+use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Phase, Position, Testbed, Trigger};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_checkpoint::saved::Manifest;
@@ -328,5 +328,58 @@ fn every_display_counts_all_spot_hosts_as_one_copy() {
         let verify = async |leader: Leader| leader.verify(&"job".parse().unwrap()).await;
         let problems = cluster.ask(60_000, verify).unwrap().problems;
         assert!(!problems.is_empty() && problems.iter().all(|it| it.contains("has 2 of 3 copies")));
+    });
+}
+
+#[test]
+fn a_drain_does_not_count_the_copies_on_hosts_that_have_a_notice() {
+    on_a_job(1, &pool(7, 0, 2), &[], |cluster| {
+        let drained = hosts_of(cluster, "job")[0];
+        pause(cluster, "job");
+        begin_drain(cluster, drained);
+        cluster.poll_until("its files are copied", 1, |it| fewest_copies(it, "job", &[drained]) == 2);
+        let pair = holders(cluster, "job", &[drained]).swap_remove(0);
+        slow_down(cluster, &[&pair[..], &[drained]].concat(), Ailment::NarrowLink { kbit_per_s: 400 });
+        give_notice(cluster, &pair, 120_000);
+        assert!(cluster.order(Order::Drain(drained), 300_000));
+        assert!(fewest_copies(cluster, "job", &[&pair[..], &[drained]].concat()) >= 2);
+    });
+}
+
+#[test]
+fn a_surplus_copy_stays_if_the_other_holders_get_a_notice_while_they_reread_theirs() {
+    on_a_job(1, &pool(5, 0, 2), &[], |cluster| {
+        let returning = hosts_of(cluster, "job")[0];
+        pause(cluster, "job");
+        cluster.disrupt(&[returning], Disruption::Kill);
+        cluster.wait(30_000);
+        let all = Vec::from_iter(cluster.layout().hosts());
+        let before = holders(cluster, "job", &[]);
+        slow_down(cluster, &all, Ailment::HungReads);
+        cluster.revive(returning);
+        cluster.wait(1500);
+        // Nothing can be handed over, so every holder stays until its notice ends.
+        all.iter().for_each(|&host| cluster.set_full(host, true));
+        give_notice(cluster, &before[0], NOTICE_MS);
+        cluster.wait(2);
+        all.iter().for_each(|&host| _ = cluster.set_ailing(host, Ailment::HungReads, false));
+        cluster.wait(5000);
+        assert_eq!(holders(cluster, "job", &[])[0].len(), 3);
+    });
+}
+
+#[test]
+fn a_new_leader_adopts_no_generation_that_writes_to_a_draining_host() {
+    let mut scenario = pool(5, 0, 3);
+    scenario.weather.phase_ms_max = 2500;
+    on_a_job(1, &scenario, &[], |cluster| {
+        let (drained, server) = (hosts_of(cluster, "job")[0], cluster.leader());
+        let position = |it: &Scripted<'_>| Position::of(&it.record("jobs/job").unwrap()).unwrap();
+        begin_drain(cluster, drained);
+        let before = position(cluster);
+        cluster.disrupt(&[server], Disruption::Kill);
+        cluster.revive(server);
+        cluster.poll_until("it goes on", 1, |it| position(it).step > before.step);
+        assert!(position(cluster).generation > before.generation);
     });
 }

@@ -66,7 +66,7 @@ impl Leader {
     pub async fn write_log_copy(&self, id: &JobId, log: Bytes, merged: &[File]) {
         let (term, hosts, key) = (&self.term, self.term.present_hosts(), key(id));
         let (file, needed) = (File::new(register_id(), key.0, key.1, Kind::Log, log), copies_needed(&hosts));
-        let is_lasting = |peer: &&Peer| hosts.host(&peer.id).is_some_and(|host| !host.draining);
+        let is_lasting = |peer: &&Peer| hosts.host(&peer.id).is_some_and(|host| host.stays());
         let known = term.log_copies.lock().known.get(&key).and_then(|files| files.get(file.id())).cloned();
         let mut only_holders = None;
         if known.is_none_or(|(holders, _)| holders.iter().filter(is_lasting).count() < needed) {

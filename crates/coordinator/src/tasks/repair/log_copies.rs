@@ -86,7 +86,7 @@ impl Listing {
 #[derive(Default)]
 pub(crate) struct Review<'a> {
     pub garbage: Vec<&'a FileId>,
-    /// Those that only draining hosts have.
+    /// Those that no staying host has.
     pub stranded: Vec<&'a FileId>,
 }
 
@@ -117,7 +117,8 @@ pub(crate) fn review<'a>(term: &Term, inventory: &'a Inventory) -> Review<'a> {
             due.push(id.clone());
         }
         review.garbage.extend(damaged);
-        review.stranded.extend(intact.into_iter().filter(|file| inventory.lasting_holders(file).is_empty()));
+        let stays = |file: &FileId| inventory.logs[file].intact.iter().any(|&it| inventory.hosts[it].stays());
+        review.stranded.extend(intact.into_iter().filter(|file| !stays(file)));
     }
     let copies = &mut *term.log_copies.lock();
     due.extend(uncopied.difference(&copies.uncopied).cloned());
