@@ -23,6 +23,26 @@ fn a_job_of_one_copy_gets_a_second_when_a_host_joins() {
 }
 
 #[test]
+fn a_host_that_only_stores_gives_a_job_its_second_copy() {
+    let workspace = Workspace::new();
+    let submit = "submit job.toml --hosts 1 --set save.copies=1";
+    workspace.run("cluster up --dir small --hosts 1 --archive archive");
+    workspace.run(&format!("{submit} --id archived --dir small"));
+    workspace.run("archive archived --dir small");
+    workspace.run("cluster down --dir small");
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("cluster down --dir pool");
+    workspace.run("cluster up --dir pool --hosts 1");
+    assert!(workspace.process("pool", "h1").argv.contains(&"--storage-only".into()));
+    workspace.ask("restore archived");
+    workspace.run(&format!("{submit} --id submitted --dir pool"));
+    for job in ["archived", "submitted"] {
+        assert!(workspace.ask(&format!("status {job}"))["job_file"].as_str().unwrap().contains("copies = 2"));
+        workspace.ask(&format!("verify {job}"));
+    }
+}
+
+#[test]
 fn the_disks_of_spot_hosts_are_served_however_the_pool_is_started() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 1 --spot 1");

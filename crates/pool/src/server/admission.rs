@@ -71,11 +71,12 @@ pub(super) fn admit(
         spec.accept_running_as_written();
     }
     let checked = data_of_its_sweep(leader, caller, &spec);
-    let (job, data) = bind(&server.data_roots, spec, upload, earlier, &checked)?;
+    let (mut job, data) = bind(&server.data_roots, spec, upload, earlier, &checked)?;
     if view.is_some_and(|view| view.saved_step == 0) {
         job.spec.check_has_its_folder(job.vocab, data.opener())?;
     }
     check_fits(leader, &job, view)?;
+    add_second_copy(leader, &mut job);
     let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
     let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
     Ok((job, estimate))
@@ -197,8 +198,19 @@ fn with_own_steps(job: &Job) -> Job {
     own_steps
 }
 
+/// Gives a job a second copy if two hosts could keep one each, whether or not they train.
+pub(super) fn add_second_copy(leader: &Leader, job: &mut Job) {
+    let holders = leader.hosts().iter().filter(is_lasting).count();
+    job.spec.save.copies = job.spec.save.copies.max(holders.min(2));
+}
+
+fn is_lasting(host: &&HostView) -> bool {
+    !matches!(host.state, HostState::Draining | HostState::Drained)
+}
+
+/// The fewest that a job may ask for. `run --hosts 1` asks for one, however many disks its folder has.
 fn copies_min(leader: &Leader) -> usize {
-    // A disconnected host may come back, but a storage-only host never holds a copy of a new step.
+    // A disconnected host may come back.
     let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
     leader.hosts().iter().filter(may_train).count().clamp(1, 2)
 }
@@ -207,14 +219,14 @@ fn copies_min(leader: &Leader) -> usize {
 /// wanted, and a job that no host suits stalls with the reason. Its result stays the same.
 pub(super) fn admit_restored(roots: &DataRoots, leader: &Leader, job: &mut Job) {
     let hosts = leader.hosts();
-    let is_lasting = |host: &&HostView| !matches!(host.state, HostState::Draining | HostState::Drained);
     let copies_max = Some(hosts.iter().filter(is_lasting).count()).filter(|&count| count > 0);
     let wanted = default_hosts(leader, &job.spec);
     job.spec.hosts.get_or_insert(wanted);
     let copies = &mut job.spec.save.copies;
     *copies = (*copies).min(copies_max.unwrap_or(usize::MAX)).max(copies_min(leader));
+    add_second_copy(leader, job);
     // Only a job of one host is valid with one copy.
-    if *copies == 1 {
+    if job.spec.save.copies == 1 {
         job.spec.hosts = Some(1);
     }
     job.spec.save.min_racks = job.spec.save.min_racks.map(|racks| racks.min(job.spec.save.copies));

@@ -11,7 +11,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{HostState, JobView, Leader};
 
 use super::Server;
-use super::admission::{check_fits, check_may_submit, open_checked};
+use super::admission::{add_second_copy, check_fits, check_may_submit, open_checked};
 use super::budget::Work;
 use super::data_roots::check_all_bound;
 use super::error::{ApiError, Body, Path, Query};
@@ -119,6 +119,7 @@ async fn queue(
     if leader.job(&id).is_err() && job.spec.save.copies > fork.parent.spec.save.copies {
         check_has_hosts_for(&leader, job.spec.save.copies)?;
     }
+    add_second_copy(&leader, &mut job);
     // The caller can make the checks take long, and may have been revoked since.
     authenticate(&headers, &server)?;
 

@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use tokio::time::Instant;
 use trimtab_checkpoint::saved::Spread;
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_protocol::HostInfo;
 
 use crate::policy::Offer;
 use crate::state::health::is_too_slow_to_hold;
@@ -41,6 +42,11 @@ fn offer(state: &State, id: &HostId, now: Instant) -> Option<Offer> {
 
 fn may_hold_copies(state: &State, id: &HostId) -> bool {
     state.session(id).is_some() && !state.hosts[id].is_leaving() && !state.register.quarantine().holds(id)
+}
+
+/// The hosts that could keep copies. They need not be able to train.
+pub(crate) fn holders(state: &State) -> impl Iterator<Item = &HostInfo> {
+    state.hosts.keys().filter(|id| may_hold_copies(state, id)).filter_map(|id| Some(&state.session(id)?.info))
 }
 
 /// The stable hosts that could keep copies. No job runs without one that has room for it.
