@@ -21,6 +21,8 @@ pub struct Claim {
     pub submitted_at: f64,
     /// The newest saved step.
     pub saved_step: u64,
+    /// Whether the disks hold some of its state, saved or not.
+    pub has_state: bool,
     /// Until it saves another, this grows with each generation that fails and each order, since an order may restart it.
     pub setbacks: u32,
     /// Whether its next step is overdue.

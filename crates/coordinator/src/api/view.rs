@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::state::health::Stall;
 use crate::state::health::progress::Computing;
-use crate::state::jobs::suitability::{lack_of_racks, stable_holders};
+use crate::state::jobs::suitability::{has_memory, holders, lack_of_racks, stable_holders};
 use crate::state::{Copies, JobEntry, State};
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
@@ -262,7 +262,8 @@ fn state_of_a_runnable_job(
     }
     let job = &record.submission.job;
     let usable = trainers.len() - left_out.keys().filter(|host| trainers.contains(*host)).count();
-    let with_room = trainers.iter().filter(|host| !live.full_disks.has(host)).count();
+    let with_room =
+        holders(state).filter(|it| !live.full_disks.has(&it.peer.id)).take(job.spec.save.copies).count();
     let could_run = usable >= job.min_hosts() && with_room >= job.spec.save.copies;
     if let Some(why) = live.full_disks.describe() {
         // The scheduler counts idle hosts towards its share though they are full, so it gets no others before a job ends.
@@ -273,9 +274,12 @@ fn state_of_a_runnable_job(
         return (JobState::Queued, Some(why + &note.collect::<String>()));
     }
     if could_run {
-        return (JobState::Queued, Some(live.note.clone().unwrap_or("it is about to be scheduled".into())));
+        let large_enough =
+            trainers.iter().filter(|host| has_memory(state, entry, host)).take(live.hosts_needed);
+        let job_state = if large_enough.count() < live.hosts_needed { waiting } else { JobState::Queued };
+        return (job_state, Some(live.note.clone().unwrap_or("it is about to be scheduled".into())));
     }
-    let needed = job.min_hosts().max(job.spec.save.copies);
+    let needed = job.min_hosts().max(if with_room < job.spec.save.copies { job.spec.save.copies } else { 0 });
     let too_few = format!(
         "it needs {needed} hosts (min_hosts, save.copies) and {usable} can take it; start more hosts"
     );

@@ -18,6 +18,8 @@ use crate::scheduler::{self as schedule, History, Need, Room};
 /// A user's queued jobs are sized in batches with at most this many layers, so that their running and new jobs need not wait
 /// for the whole queue. The others keep their last size, or wait, until a later decision.
 const LAYERS_SIZED_MAX: usize = 4096;
+/// So many numbers of hosts, from the fewest that fit, are each tried.
+const UNEVEN_SIZES_MAX: usize = 32;
 /// How long a server's decision waits for the sizes that it has asked for. No other event is handled meanwhile.
 const SIZING_WAIT: Duration = Duration::from_millis(100);
 
@@ -99,7 +101,10 @@ impl Size {
         let fits = |&hosts: &usize| large_enough(hosts) >= widest;
         let too_few =
             if sizes.first().is_some_and(fits) { 0 } else { sizes.partition_point(|hosts| !fits(hosts)) };
-        let min_hosts = sizes.get(too_few).copied().unwrap_or(most);
+        // A pipeline may need more on one more host, since that divides its stages less evenly.
+        let last_misfit = sizes[too_few..].iter().take(UNEVEN_SIZES_MAX).rposition(|hosts| !fits(hosts));
+        let min_hosts =
+            sizes.get(too_few + last_misfit.map_or(0, |place| place + 1)).copied().unwrap_or(most);
         let need =
             Need { memory: footprint(job, min_hosts).memory, disk_bytes: footprint(job, most).disk_bytes };
         let state_bytes = Some(job.description().sum(|chunk| chunk.bytes()));
@@ -125,7 +130,7 @@ impl Policy for FairShare {
         claims.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
         let indices: BTreeMap<&HostId, usize> = offers.iter().map(|offer| &offer.id).zip(0..).collect();
         let mut indexed: Vec<_> =
-            claims.iter().map(|claim| index(claim, &self.sizes[&claim.id], &indices)).collect();
+            claims.iter().map(|claim| index(claim, &self.sizes[&claim.id], offers, &indices)).collect();
         let hosts: Vec<_> = offers.iter().map(host).collect();
         let mut in_backoff = Vec::from_iter((0..hosts.len()).filter(|&host| hosts[host].is_in_backoff));
         in_backoff.sort_by_key(|&host| offers[host].backoff);
@@ -216,11 +221,21 @@ impl FairShare {
     }
 }
 
-fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> schedule::Claim {
+fn index(
+    claim: &Claim,
+    size: &Size,
+    offers: &[Offer],
+    indices: &BTreeMap<&HostId, usize>,
+) -> schedule::Claim {
     let index_of = |host: &HostId| indices.get(host).copied();
     // A job whose size is not known gets no new host, which might be too small.
     let offered = size.memories_version.is_none().then(|| indices.keys().copied());
     let untried = offered.into_iter().flatten().filter(|host| claim.held.binary_search(host).is_err());
+    // Running on its hosts shows that they have the memory only while none of them is missing.
+    let has_memory = |host: &usize| {
+        let Offer { memory_bytes, threads, .. } = offers[*host];
+        claim.held.len() >= claim.hosts_had || memory_bytes >= size.need.memory.bytes(threads)
+    };
     schedule::Claim {
         id: claim.id.to_string(),
         user: claim.user.clone(),
@@ -228,9 +243,12 @@ fn index(claim: &Claim, size: &Size, indices: &BTreeMap<&HostId, usize>) -> sche
         hosts_wanted: size.hosts_wanted,
         min_hosts: size.min_hosts,
         // Once a job has begun, its own files are part of what fills the disks.
-        need: Need { disk_bytes: if claim.saved_step == 0 { size.need.disk_bytes } else { 0 }, ..size.need },
+        need: Need {
+            disk_bytes: if claim.saved_step > 0 || claim.has_state { 0 } else { size.need.disk_bytes },
+            ..size.need
+        },
         has_full_disks: claim.has_full_disks,
-        held: claim.held.iter().filter_map(index_of).collect(),
+        held: claim.held.iter().filter_map(index_of).filter(has_memory).collect(),
         avoid: claim.avoid.iter().chain(untried).filter_map(index_of).collect(),
         last_resorts: Vec::new(),
         saved_step: claim.saved_step,
@@ -304,6 +322,7 @@ mod tests {
                 job,
                 submitted_at: 0.0,
                 saved_step: 0,
+                has_state: false,
                 setbacks: 0,
                 is_stalled: false,
                 has_full_disks: false,

@@ -49,6 +49,8 @@ pub(crate) struct Live {
     pub successor: Option<Successor>,
     /// The hosts that should stay after a hand-over, until the new generation has read all its chunks.
     pub awaited_by_successor: BTreeSet<HostId>,
+    /// Whether the latest inventory of all jobs has listed any of its state, saved or not.
+    pub has_state_on_disks: bool,
     /// The hosts that have the copies of a step to which its record is being moved.
     pub adopts_from: BTreeSet<HostId>,
     /// The hosts that it had under the last leader, while they are reserved for it.
@@ -255,6 +257,7 @@ impl State {
 
     pub(super) fn note_proven_steps(&mut self, inventory: &Inventory) {
         for (id, JobEntry { record, live }) in &mut self.jobs {
+            live.has_state_on_disks = inventory.files(id).any(|file| file.kind.is_state());
             if Some(inventory.begun_at) < live.gave_up_step_at {
                 continue;
             }

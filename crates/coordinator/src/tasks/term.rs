@@ -44,6 +44,8 @@ pub(crate) struct Term {
     progress: watch::Sender<()>,
     /// Asks the repairer for a pass soon.
     pub repair: Notify,
+    /// The repairer has dealt with what was garbage at this time.
+    pub collected_as_of: Mutex<Option<Instant>>,
     /// Asks for the handover to be written.
     pub handover: Notify,
     pub copier: Copier,
@@ -76,6 +78,7 @@ impl Term {
             control,
             progress,
             repair,
+            collected_as_of: Mutex::default(),
             handover: Notify::new(),
             copier: Copier::default(),
             last_listings: LastListings::default(),

@@ -1,7 +1,8 @@
 //! Keeping a job off the disks that have no room for it.
 //!
 //! Invariant: a full disk never fails a job. The job goes on without that host, or stalls and says why, until an inventory
-//! shows the room that it asked for. Meanwhile the repairer moves history to whichever disks have more.
+//! shows the room that it asked for. Meanwhile the repairer moves history to whichever disks have more. That may be more room than
+//! the job needs, so one that has no hosts tries its disks again after a growing wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +11,8 @@ use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::Fault;
 
-use crate::state::{HostEntry, Order, State};
+use crate::state::jobs::generation::Generation;
+use crate::state::{HostEntry, JobEntry, Order, State};
 
 /// An abandoned step frees the very room that it had taken, which must not start the job again and again.
 const LEFT_OUT_FOR_MIN: Duration = Duration::from_secs(3);
@@ -18,6 +20,8 @@ const LEFT_OUT_FOR_MIN: Duration = Duration::from_secs(3);
 /// for its sake doubles each time that it is full, up to about an hour.
 const RETRIED_AFTER: Duration = Duration::from_secs(30);
 const DOUBLINGS_MAX: u32 = 7;
+/// A disk is tight if its free space is less than its part of so many saves.
+const SAVES_ON_AN_AMPLE_DISK: u64 = 8;
 
 /// The hosts on which one job may neither train nor keep copies.
 #[derive(Default)]
@@ -59,6 +63,19 @@ pub(crate) fn leave_out(state: &mut State, job: &JobId, faults: &[(HostId, Fault
     causes.peek().is_some() && causes.all(|(_, fault)| cause(fault).is_some())
 }
 
+/// Whether the steps that an earlier generation has left could fill one of this one's disks.
+pub(crate) fn are_tight(state: &State, generation: &Generation) -> bool {
+    let JobEntry { record, live } = &state.jobs[&generation.id.job];
+    let holders = generation.sessions.keys().filter_map(|id| state.hosts.get(id));
+    // The stable hosts have a copy of everything.
+    let stable = holders.clone().filter(|host| !host.is_spot()).count().max(1);
+    let save_bytes =
+        live.state_bytes / stable as u64 * record.submission.job.spec.save.copies.min(stable) as u64;
+    holders
+        .filter_map(|host| host.free_bytes)
+        .any(|free_bytes| free_bytes / SAVES_ON_AN_AMPLE_DISK < save_bytes)
+}
+
 /// What to tell the job's owner, if `fault` is a full disk.
 pub(crate) fn cause(fault: &Fault) -> Option<String> {
     matches!(fault, Fault::DiskFull { .. }).then(|| fault.to_string())
@@ -70,8 +87,11 @@ impl FullDisks {
         self.retries.remove(host);
     }
 
-    /// Forgets the hosts that have room again, or have left the pool.
-    pub fn review(&mut self, hosts: &BTreeMap<HostId, HostEntry>) {
+    /// Forgets the hosts that have room again, or have left the pool, and those that a job which `stands` may try again.
+    pub fn review(&mut self, hosts: &BTreeMap<HostId, HostEntry>, stands: bool, now: Instant) {
+        let retries = &self.retries;
+        self.shortages
+            .retain(|id, _| !stands || retries.get(id).is_some_and(|(_, retry_at)| now < *retry_at));
         self.shortages.retain(|id, Shortage { free_bytes_needed, since, .. }| {
             hosts.get(id).is_some_and(|host| {
                 host.free_bytes < Some(*free_bytes_needed) || since.elapsed() < LEFT_OUT_FOR_MIN

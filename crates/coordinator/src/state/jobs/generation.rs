@@ -60,6 +60,8 @@ pub(crate) struct Generation {
     pub inbox: mpsc::Receiver<(HostId, Report)>,
     /// Whether its hosts only test the job's own code, because there is no reference to train by yet.
     pub is_self_test: bool,
+    /// How many of its steps this leader has committed.
+    pub commits: u64,
     /// When the job's newest step was saved, in Unix seconds.
     pub saved_at: Option<f64>,
 }
@@ -296,7 +298,16 @@ impl State {
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), saved_by != id.number);
         live.wind_down =
             if is_self_test { WindDown::default() } else { WindDown::of(id.clone(), members[0].clone()) };
-        Generation { id, grant: live.grant.clone(), members, sessions, inbox, is_self_test, saved_at: None }
+        Generation {
+            id,
+            grant: live.grant.clone(),
+            members,
+            sessions,
+            inbox,
+            is_self_test,
+            commits: 0,
+            saved_at: None,
+        }
     }
 
     /// Orders the hosts that are still working for `generation` to stop, unless they have gone on to its heir.

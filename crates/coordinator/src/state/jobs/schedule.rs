@@ -16,7 +16,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::policy::{Claim, Grant};
 use crate::record::JobRecord;
 use crate::state::health::links;
-use crate::state::jobs::suitability::{lack_of_racks, offers, stable_holders};
+use crate::state::jobs::suitability::{has_holders, offers};
 use crate::state::jobs::wind_down::Wait;
 use crate::state::{HostEntry, JobEntry, Live, Order, State, Task};
 
@@ -173,22 +173,16 @@ fn ready_hosts(live: &Live, target: &[HostId], in_use: &BTreeSet<HostId>) -> Vec
 }
 
 fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {
-    let (mut claims, stable) = (Vec::new(), Vec::from_iter(stable_holders(state).cloned()));
-    let lack_racks =
-        BTreeSet::from_iter(state.jobs.keys().filter(|id| lack_of_racks(state, id).is_some()).cloned());
-    for (id, entry) in &mut state.jobs {
-        let (may_run, record, live) = (entry.may_run(now), &entry.record, &mut entry.live);
+    for JobEntry { record, live } in state.jobs.values_mut() {
         live.avoid.retain(|_, (until, _)| now < *until);
-        live.full_disks.review(&state.hosts);
+        live.full_disks.review(&state.hosts, live.grant.is_empty(), now);
         if record.submission.job.runs_code() {
             update_unsuitable(record, live, &state.hosts);
         }
-        let copies = record.submission.job.spec.save.copies;
-        if may_run
-            && offered.iter().filter(|host| !live.full_disks.has(host)).take(copies).count() == copies
-            && stable.iter().any(|host| !live.full_disks.has(host))
-            && !lack_racks.contains(id)
-        {
+    }
+    let mut claims = Vec::new();
+    for (id, entry @ JobEntry { record, live }) in &state.jobs {
+        if entry.may_run(now) && has_holders(state, entry, |_| true) {
             let left_out = live.left_out();
             let usable = |host: &&HostId| offered.contains(host) && !left_out.contains_key(host);
             let staying = live.grant.iter().filter(|host| live.leaving.binary_search(host).is_err());
@@ -199,6 +193,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 job: record.submission.job.clone(),
                 submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),
+                has_state: live.has_state_on_disks,
                 setbacks: live.failures.saturating_add(record.submission.version as u32),
                 is_stalled: live.health.stall.is_some(),
                 has_full_disks: live.full_disks.reasons().next().is_some(),

@@ -49,6 +49,36 @@ pub(crate) fn holders(state: &State) -> impl Iterator<Item = &HostInfo> {
     state.hosts.keys().filter(|id| may_hold_copies(state, id)).filter_map(|id| Some(&state.session(id)?.info))
 }
 
+/// What the hosts that keep a job's copies must offer together.
+#[derive(Clone, Copy)]
+pub(crate) struct CopyRule {
+    copies: usize,
+    racks: usize,
+}
+
+impl CopyRule {
+    pub fn of(state: &State, entry: &JobEntry) -> Self {
+        let spec = &entry.record.submission.job.spec;
+        Self { copies: spec.save.copies, racks: state.min_racks(spec) }
+    }
+
+    /// Whether the `holders` are enough, span enough racks, and include a stable host.
+    pub fn is_met_by<'a>(self, holders: impl Iterator<Item = &'a HostInfo>) -> bool {
+        let (mut racks, mut has_stable) = (BTreeSet::new(), false);
+        holders.zip(1..).any(|(info, count)| {
+            racks.insert(&info.domain);
+            has_stable |= !info.is_spot;
+            count >= self.copies && racks.len() >= self.racks && has_stable
+        })
+    }
+}
+
+/// Whether the hosts that pass `is_allowed`, and have room for the job, could keep its copies.
+pub(crate) fn has_holders(state: &State, entry: &JobEntry, is_allowed: impl Fn(&HostId) -> bool) -> bool {
+    let may_keep = |info: &&HostInfo| is_allowed(&info.peer.id) && !entry.live.full_disks.has(&info.peer.id);
+    CopyRule::of(state, entry).is_met_by(holders(state).filter(may_keep))
+}
+
 /// The stable hosts that could keep copies. No job runs without one that has room for it.
 pub(crate) fn stable_holders(state: &State) -> impl Iterator<Item = &HostId> {
     state.hosts.keys().filter(|id| !state.hosts[*id].is_spot() && may_hold_copies(state, id))
@@ -147,7 +177,7 @@ pub(crate) fn idle_hosts(state: &State, job: &JobId, now: Instant) -> Vec<Offer>
 
 /// How many of the idle hosts could train the job.
 pub(crate) fn spare_trainers(state: &State, job: &JobId, now: Instant) -> usize {
-    idle_hosts(state, job, now).iter().filter(|offer| has_memory(state, job, &offer.id)).count()
+    idle_hosts(state, job, now).iter().filter(|offer| has_memory(state, &state.jobs[job], &offer.id)).count()
 }
 
 /// Whether the job's other hosts and the idle ones are enough for its `min_hosts`, its memory and its copies.
@@ -156,7 +186,8 @@ pub(crate) fn can_do_without(state: &State, job: &JobId, hosts: &[&HostId], now:
     let left_out = live.left_out();
     let staying = live.grant.iter().filter(|id| !hosts.contains(id) && !left_out.contains_key(id)).count();
     staying + spare_trainers(state, job, now) >= live.hosts_needed
-        && staying + idle_hosts(state, job, now).len() >= record.submission.job.spec.save.copies
+        && staying + spare_holders(state, job, now).iter().filter(|it| it.backoff.is_none()).count()
+            >= record.submission.job.spec.save.copies
 }
 
 /// How many more hosts than it needs could train the job, were there no other job, if only those that pass `is_allowed`
@@ -167,14 +198,15 @@ pub(crate) fn hosts_to_spare(
     is_allowed: impl Fn(&HostId) -> bool,
 ) -> Option<usize> {
     let JobEntry { record, live } = &state.jobs[job];
-    let suits =
-        |id: &&HostId| is_allowed(id) && !live.unsuitable.contains_key(*id) && has_memory(state, job, id);
+    let suits = |id: &&HostId| {
+        is_allowed(id) && !live.unsuitable.contains_key(*id) && has_memory(state, &state.jobs[job], id)
+    };
     let needed = live.hosts_needed.max(record.submission.job.min_hosts());
     state.trainers().into_iter().filter(suits).count().checked_sub(needed)
 }
 
-fn has_memory(state: &State, job: &JobId, host: &HostId) -> bool {
+pub(crate) fn has_memory(state: &State, entry: &JobEntry, host: &HostId) -> bool {
     state
         .session(host)
-        .is_some_and(|it| it.info.memory_bytes >= state.jobs[job].live.memory_need.bytes(it.info.threads))
+        .is_some_and(|it| it.info.memory_bytes >= entry.live.memory_need.bytes(it.info.threads))
 }

@@ -20,6 +20,7 @@ use trimtab_net::{Acceptor, Purpose};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Hello, HostInfo, MESSAGE_BYTES_MAX};
 
+use crate::state::jobs::suitability::has_holders;
 use crate::state::{Event, HostEntry, JobEntry, State};
 use crate::tasks::election::standing::{Counters, Roster};
 use crate::tasks::term::Term;
@@ -163,14 +164,14 @@ fn has_a_job_that_lacks_hosts(state: &State) -> bool {
         trainers.iter().filter(|info| suits(info)).take(count).count() == count
     };
     let mut waiting = state.jobs.values().filter(|it| it.record.wants_hosts() && it.live.grant.is_empty());
-    waiting.any(|JobEntry { record, live }| {
+    waiting.any(|entry @ JobEntry { record, live }| {
         let (job, left_out) = (&record.submission.job, live.left_out());
         let trains = |info: &HostInfo| {
             info.memory_bytes >= live.memory_need.bytes(info.threads) && !left_out.contains_key(&info.peer.id)
         };
         !live.is_current
             || live.blocked.is_some()
-            || !has(job.spec.save.copies, &|info| !live.full_disks.has(&info.peer.id))
+            || !has_holders(state, entry, |_| true)
             || !has(live.hosts_needed.max(job.min_hosts()), &trains)
     })
 }

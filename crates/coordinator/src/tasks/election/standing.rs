@@ -17,6 +17,7 @@ use trimtab_protocol::HostInfo;
 
 use crate::scheduler::fits_in_memory;
 use crate::scheduler::workers::Workers;
+use crate::state::jobs::suitability::CopyRule;
 use crate::state::{JobEntry, State};
 use crate::tasks::election::reach::counted_info;
 use crate::tasks::term::Term;
@@ -80,8 +81,8 @@ pub(crate) fn compare(term: &Term, roster: &Roster, counters: &mut Counters) -> 
         let led = roster.led.iter().filter_map(|id| own.get(id).copied());
         let leaderless = roster.leaderless.iter().map(|info| own.get(&info.peer.id).copied().unwrap_or(info));
         let sides = [Vec::from_iter(own.values().copied()), led.chain(leaderless).collect()];
-        let trainers = |hosts: &[&HostInfo]| {
-            Vec::from_iter(hosts.iter().filter(|info| may_train(&state, info)).map(|&info| info.clone()))
+        let usable = |hosts: &[&HostInfo]| {
+            Vec::from_iter(hosts.iter().filter(|info| is_usable(&state, info)).map(|&info| info.clone()))
         };
         let would_stop_a_job = lacks_a_running_jobs_file(&state, &sides[1]);
         let [own, theirs] =
@@ -89,9 +90,12 @@ pub(crate) fn compare(term: &Term, roster: &Roster, counters: &mut Counters) -> 
         let oldest = oldest_jobs(&state);
         let jobs_except = |lacks_files: &dyn Fn(&JobEntry, u64) -> bool| {
             let jobs = oldest.iter().filter(|entry| !lacks_files(entry, entry.record.saved_step()));
-            Vec::from_iter(
-                jobs.map(|it| (it.record.submission.user.clone(), it.record.submission.job.clone())),
-            )
+            Vec::from_iter(jobs.map(|it| {
+                (
+                    it.record.submission.user.clone(),
+                    (it.record.submission.job.clone(), CopyRule::of(&state, it)),
+                )
+            }))
         };
         // The leader's own failure counts only once its successor would know of it.
         let jobs = [
@@ -101,7 +105,7 @@ pub(crate) fn compare(term: &Term, roster: &Roster, counters: &mut Counters) -> 
             jobs_except(&|entry, step| entry.live.lacked.rules_out(step, &theirs)),
         ];
         let are_majorities = [own, theirs].map(|side| state.is_majority(|id| side.contains(id)));
-        (jobs, sides.map(|hosts| (hosts.len(), trainers(&hosts))), are_majorities, would_stop_a_job)
+        (jobs, sides.map(|hosts| (hosts.len(), usable(&hosts))), are_majorities, would_stop_a_job)
     };
     let (sides, mut by_user) = (Arc::new(sides), BTreeMap::<&str, [Vec<_>; 2]>::new());
     for side in (0..2).filter(|&side| are_majorities[side]) {
@@ -128,9 +132,9 @@ fn lacks_a_running_jobs_file(state: &State, hosts: &[&HostInfo]) -> bool {
     holder_sets.any(|holders| !holders.is_empty() && !holders.iter().any(|(host, _)| hosts.contains(host)))
 }
 
-fn may_train(state: &State, info: &HostInfo) -> bool {
+fn is_usable(state: &State, info: &HostInfo) -> bool {
     let is_draining = state.hosts.get(&info.peer.id).is_some_and(|host| host.draining);
-    info.threads > 0 && !is_draining && !state.register.quarantine().holds(&info.peer.id)
+    !is_draining && !state.register.quarantine().holds(&info.peer.id)
 }
 
 fn oldest_jobs(state: &State) -> Vec<&JobEntry> {
@@ -142,10 +146,9 @@ fn oldest_jobs(state: &State) -> Vec<&JobEntry> {
     wanting
 }
 
-fn can_run(job: &Arc<Job>, trainers: &[HostInfo]) -> bool {
-    let allowed = trainers.iter().filter(|info| info.python.refusal(job).is_none());
-    trainers.len() >= job.spec.save.copies
-        && fits_in_memory(job, allowed.map(|info| (info.memory_bytes, info.threads)))
+fn can_run((job, rule): &(Arc<Job>, CopyRule), hosts: &[HostInfo]) -> bool {
+    let allowed = hosts.iter().filter(|info| info.threads > 0 && info.python.refusal(job).is_none());
+    rule.is_met_by(hosts.iter()) && fits_in_memory(job, allowed.map(|info| (info.memory_bytes, info.threads)))
 }
 
 #[cfg(test)]

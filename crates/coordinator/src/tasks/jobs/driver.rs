@@ -22,7 +22,7 @@ use crate::state::health::links::unverified;
 use crate::state::jobs::generation::{Ending, Generation, Plan};
 use crate::state::jobs::recoveries::{self, push_bounded};
 use crate::state::jobs::successor::JOINING_WAIT_MAX;
-use crate::state::jobs::{blame, own_code, suitability};
+use crate::state::jobs::{blame, full_disks, own_code, suitability};
 use crate::state::{Duty, Event};
 use crate::tasks::health::links::{self, Investigation};
 use crate::tasks::jobs::{records, takeover};
@@ -37,6 +37,10 @@ const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(2);
 /// Parsing more than this takes over a millisecond, which other jobs' commits must not wait for.
 const RECORD_BYTES_PARSED_IN_PLACE: usize = 256 << 10;
+/// So many of a generation's first commits supersede the steps of an earlier one, which only the repairer removes.
+const COMMITS_OVER_OLD_STEPS: u64 = 2;
+const REMOVALS_AWAITED_FOR: Duration = Duration::from_secs(3);
+const REMOVALS_POLL: Duration = Duration::from_millis(50);
 
 struct Driver<'a> {
     term: &'a Arc<Term>,
@@ -100,12 +104,12 @@ impl Driver<'_> {
             }
             Duty::Investigate(reported, faults, began_at) => {
                 let hosts = term.state().jobs[job].live.grant.clone();
-                self.investigation.run(term, &hosts, &reported).await;
+                self.investigation.run(term, job, &hosts, &reported).await;
                 return Ok(term.handle(Event::Investigated(job, faults, began_at)));
             }
             Duty::ProbeTheRest(reported) => {
                 let hosts = term.state().jobs[job].live.grant.clone();
-                self.investigation.probe_the_rest(term, &hosts, &reported).await;
+                self.investigation.probe_the_rest(term, job, &hosts, &reported).await;
             }
             Duty::PublishRegister => register::publish(term).await?,
             // The next generation copies the changed submission to the disks before it computes a step.
@@ -211,6 +215,16 @@ impl Driver<'_> {
         parsed.map_err(|crash| crash.to_string())?
     }
 
+    /// Hosts write no further step until a commit is acknowledged, so the repairer can first remove what that has superseded.
+    async fn await_removals(&self) {
+        let asked_at = Instant::now();
+        self.term.repair.notify_one();
+        while *self.term.collected_as_of.lock() <= Some(asked_at) && asked_at.elapsed() < REMOVALS_AWAITED_FOR
+        {
+            sleep(REMOVALS_POLL).await;
+        }
+    }
+
     /// Commits a step by swapping the job's record. Returns whether the generation continues.
     async fn commit(
         &mut self,
@@ -248,6 +262,13 @@ impl Driver<'_> {
             return Ok(false);
         }
         (self.investigation, generation.saved_at) = (Investigation::default(), Some(record.saved_at));
+        generation.commits += 1;
+        if generation.commits <= COMMITS_OVER_OLD_STEPS
+            && previous_step > 0
+            && full_disks::are_tight(&self.term.state(), generation)
+        {
+            self.await_removals().await;
+        }
         self.term.handle(Event::Committed(generation, steps, recovery));
         let state = self.term.state();
         Ok(!state.jobs[self.job].record.is_done()

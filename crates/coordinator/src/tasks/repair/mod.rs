@@ -241,7 +241,7 @@ impl Repairer {
     async fn pass(&mut self) -> Result<bool, Deposed> {
         confirm_last_writes(&self.term).await?;
         self.term.handle(Event::RepairBegins);
-        let (snapshots, mut drained) = self.snapshot();
+        let (began_at, (snapshots, mut drained)) = (Instant::now(), self.snapshot());
         let term = self.term.clone();
         let no_import = term.imports.try_write().ok().filter(|_| !term.state().register.imports().is_empty());
         let listing = Listing::begin(&term);
@@ -288,6 +288,7 @@ impl Repairer {
             .filter(|file| !linked.contains(file))
             .chain(logs.garbage);
         inventory.remove(garbage.chain(witness::spent_commits(&term, &inventory)).collect()).await;
+        *term.collected_as_of.lock() = Some(began_at);
         for job in &jobs {
             let stranded = job.stranded(&term, &inventory).await;
             orphans.extend(stranded.into_iter().map(|file| (file, job.files.copies())));

@@ -10,10 +10,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::{HostId, JobId};
 
-use crate::state::HostEntry;
 use crate::state::health::links::cover::{Cover, DeadLinks};
+use crate::state::jobs::suitability::{has_holders, hosts_to_spare};
+use crate::state::{HostEntry, State};
 
 const PENALTY: Duration = Duration::from_secs(20);
 /// A link can pass every probe and still fail in use. Finding that out again costs every host of the job a whole
@@ -36,13 +37,43 @@ fn is_suspect(
 
 /// The hosts to leave out, as indices in `ids`. Unless just one end of a lone link is a suspect, the two take turns, in
 /// case the fault is one that probes cannot see.
-pub(crate) fn choose(hosts: &Hosts, ids: &[&HostId], dead: &DeadLinks, now: Instant) -> Cover {
+fn choose(hosts: &Hosts, ids: &[&HostId], dead: &DeadLinks, now: Instant) -> Cover {
+    choose_sparing(hosts, ids, dead, None, now)
+}
+
+fn choose_sparing(
+    hosts: &Hosts,
+    ids: &[&HostId],
+    dead: &DeadLinks,
+    spared: Option<usize>,
+    now: Instant,
+) -> Cover {
     dead.cover(|index| {
         let rank = |host: &HostEntry| {
             (is_suspect(host, ids, dead.peers(index), now), Reverse(host.backoff.offences()))
         };
-        Some(hosts.get(ids[index]).map_or((false, Reverse(0)), rank))
+        (Some(index) != spared).then(|| hosts.get(ids[index]).map_or((false, Reverse(0)), rank))
     })
+}
+
+/// The same for `job`. It would take back a host that it needs for its copies, so the other ends go if it can spare them.
+pub(crate) fn choose_for(
+    state: &State,
+    job: &JobId,
+    ids: &[&HostId],
+    dead: &DeadLinks,
+    now: Instant,
+) -> Cover {
+    let stays = |cover: &Cover, id: &HostId| cover.keys().all(|&host| ids[host] != id);
+    let leaves_holders = |cover: &Cover| has_holders(state, &state.jobs[job], |id| stays(cover, id));
+    let smallest = choose(&state.hosts, ids, dead, now);
+    if leaves_holders(&smallest) {
+        return smallest;
+    }
+    let lets_it_run =
+        |cover: &Cover| leaves_holders(cover) && hosts_to_spare(state, job, |id| stays(cover, id)).is_some();
+    let mut others = smallest.keys().map(|&host| choose_sparing(&state.hosts, ids, dead, Some(host), now));
+    others.find(lets_it_run).unwrap_or(smallest)
 }
 
 /// Starts the backoff of the hosts in `cover`, and remembers their failed links at each end that may be at fault.

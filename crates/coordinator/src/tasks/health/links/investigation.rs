@@ -91,7 +91,13 @@ pub(crate) async fn probe_when_idle(
 impl Investigation {
     /// After some links have ended a generation, probes every pair of its `hosts` and leaves out enough of them that no
     /// dead link remains. The first failure closes all other links, so `reported` is rarely complete.
-    pub async fn run(&mut self, term: &Arc<Term>, hosts: &[HostId], reported: &[(HostId, HostId)]) {
+    pub async fn run(
+        &mut self,
+        term: &Arc<Term>,
+        job: &JobId,
+        hosts: &[HostId],
+        reported: &[(HostId, HostId)],
+    ) {
         let ends = reported.iter().flat_map(|(reporter, peer)| [reporter, peer]);
         let hosts = Vec::from_iter(hosts.iter().chain(ends).cloned().collect::<BTreeSet<_>>());
         let timeout = if self.was_inconclusive { Timeout::Long } else { Timeout::Short };
@@ -109,12 +115,12 @@ impl Investigation {
         let indices = |(reporter, peer): &(HostId, HostId)| round.index(reporter).zip(round.index(peer));
         let reported: Vec<(usize, usize)> = reported.iter().filter_map(indices).collect();
         dead.extend(reported.iter().copied());
-        let mut cover = culprits(term, &round, &dead);
+        let mut cover = culprits(term, job, &round, &dead);
         self.was_inconclusive = timeout == Timeout::Short && is_implausible(&cover, &round);
         if self.was_inconclusive {
             dead = DeadLinks::default();
             dead.extend(reported.iter().copied());
-            cover = culprits(term, &round, &dead);
+            cover = culprits(term, job, &round, &dead);
         }
         term.handle(Event::Links(Finding::Failed(&reported, &round, &cover)));
     }
@@ -124,6 +130,7 @@ impl Investigation {
     pub async fn probe_the_rest(
         &mut self,
         term: &Arc<Term>,
+        job: &JobId,
         hosts: &[HostId],
         reported: &[(HostId, HostId)],
     ) {
@@ -132,8 +139,8 @@ impl Investigation {
         let early = OptionFuture::from(self.early_probes.take().map(|it| it.confirm(reported)));
         tokio::select! {
             biased;
-            Some(Some((round, found))) = early => leave_out_for_other_links(term, &round, &found),
-            found = round.run(term, Timeout::Short) => leave_out_for_other_links(term, &round, &found),
+            Some(Some((round, found))) = early => leave_out_for_other_links(term, job, &round, &found),
+            found = round.run(term, Timeout::Short) => leave_out_for_other_links(term, job, &round, &found),
         }
     }
 }
@@ -142,13 +149,13 @@ fn is_not_slow(term: &Term, id: &HostId) -> bool {
     term.state().hosts.get(id).is_some_and(|entry| entry.backoff.slow.is_none())
 }
 
-fn leave_out_for_other_links(term: &Arc<Term>, round: &ProbeRound, found: &DeadLinks) {
+fn leave_out_for_other_links(term: &Arc<Term>, job: &JobId, round: &ProbeRound, found: &DeadLinks) {
     let stays = |&host: &usize| is_not_slow(term, round.id(host));
     let mut dead = DeadLinks::default();
     for host in (0..round.host_count()).filter(stays) {
         dead.extend(found.peers(host).filter(stays).map(|peer| (host, peer)));
     }
-    let cover = culprits(term, round, &dead);
+    let cover = culprits(term, job, round, &dead);
     if !is_implausible(&cover, round) {
         term.handle(Event::Links(Finding::Failed(&[], round, &cover)));
     }
@@ -170,7 +177,7 @@ pub(crate) async fn probe_when_overdue(term: &Arc<Term>, job: &JobId, members: &
         }
         if saved_step() == step {
             let round = ProbeRound::of(term, members, &[]);
-            let cover = culprits(term, &round, &round.run(term, Timeout::Short).await);
+            let cover = culprits(term, job, &round, &round.run(term, Timeout::Short).await);
             if let Some((&host, peers)) = cover.first_key_value()
                 && saved_step() == step
                 && !is_implausible(&cover, &round)
@@ -191,6 +198,6 @@ fn usual_step_time(live: &Live) -> Duration {
     live.health.usual_step().map_or(STEP_TIME_UNKNOWN, |(step_s, _)| Duration::from_secs_f64(step_s))
 }
 
-fn culprits(term: &Term, round: &ProbeRound, dead: &DeadLinks) -> Cover {
-    culprits::choose(&term.state().hosts, &round.ids(), dead, Instant::now())
+fn culprits(term: &Term, job: &JobId, round: &ProbeRound, dead: &DeadLinks) -> Cover {
+    culprits::choose_for(&term.state(), job, &round.ids(), dead, Instant::now())
 }
