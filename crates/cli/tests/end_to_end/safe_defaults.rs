@@ -43,6 +43,36 @@ fn a_host_that_only_stores_gives_a_job_its_second_copy() {
 }
 
 #[test]
+fn neither_a_drain_nor_its_end_is_confirmed_without_a_majority() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 5 --no-restart");
+    workspace.run("submit job.toml --hosts 2 --dir pool");
+    let (pool, stopped) =
+        (workspace.listing("pool"), ["s0", "h0", "h1", "h2"].map(|id| workspace.process("pool", id)));
+    stopped.iter().for_each(|process| process.kill());
+    let _server = stopped[0].start_by_hand(&workspace);
+    let ask = |method: &str, path: &str| {
+        let words = format!(
+            "-si -m 20 --noproxy * --oauth2-bearer {} -X {method} {}/v1/{path}",
+            pool.token, pool.url
+        );
+        String::from_utf8(workspace.command("curl", &words).output().unwrap().stdout).unwrap()
+    };
+    let is_confirmed = |method| ask(method, "hosts/h4/drain").starts_with("HTTP/1.1 200");
+    let has_the_order = |host: &str| {
+        let mut files = std::fs::read_dir(workspace.process("pool", host).dir).unwrap().flatten();
+        files.any(|file| file.path().extension().is_some_and(|it| it == "drain"))
+    };
+    wait_until("both hosts that are left have the order", || {
+        assert!(!is_confirmed("PUT"));
+        has_the_order("h3") && has_the_order("h4")
+    });
+    assert!(!is_confirmed("DELETE"));
+    let _host = stopped[1].start_by_hand(&workspace);
+    wait_until("a majority confirms it", || is_confirmed("PUT"));
+}
+
+#[test]
 fn the_disks_of_spot_hosts_are_served_however_the_pool_is_started() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 1 --spot 1");

@@ -181,7 +181,7 @@ impl Leader {
     }
 
     /// Fails until enough hosts have reported. Before that, an empty or old store could go unnoticed.
-    pub(super) fn check_quorum(&self) -> Result<(), LeaderError> {
+    pub fn check_quorum(&self) -> Result<(), LeaderError> {
         if self.term.state().register.has_quorum() {
             return self.check_majority();
         }

@@ -67,7 +67,10 @@ async fn set_draining(
     caller.must_be_admin()?;
     let (leader, id) =
         (server.leader_for(caller, headers)?, host.parse::<HostId>().map_err(ApiError::not_found)?);
+    // Without a majority the order takes effect, but the next leader may not hear of it, so it is not confirmed.
+    let had_quorum = leader.check_quorum();
     leader.drain(&id, draining).await?;
+    had_quorum.and(leader.check_quorum())?;
     tracing::info!(by = caller.user, host, draining, "changed");
     status_of(&leader, &id)
 }
