@@ -91,6 +91,12 @@ fn destroy(cluster: &mut Scripted<'_>, hosts: &[Node]) {
     hosts.iter().for_each(|&host| cluster.replace_files(host, Files::new()));
 }
 
+fn keep_for_storage(cluster: &mut Scripted<'_>, hosts: &[Node]) {
+    cluster.storage_only.extend(hosts);
+    cluster.disrupt(hosts, Disruption::Kill);
+    hosts.iter().for_each(|&host| cluster.revive(host));
+}
+
 fn slow_down(cluster: &mut Scripted<'_>, hosts: &[Node], ailment: Ailment) {
     assert!(hosts.iter().all(|&host| cluster.set_ailing(host, ailment, true)));
 }
@@ -272,9 +278,7 @@ fn a_short_notice_does_not_wait_behind_a_long_hand_over() {
 fn a_notice_that_is_too_short_for_all_files_saves_the_newest_step_of_every_job() {
     SIMULATOR.run_script(1, &pool(5, 0, 2), &["save.keep_every=1"], |cluster| {
         let (pair, others) = ([0, 1], [2, 3, 4]);
-        cluster.storage_only.extend(others);
-        cluster.disrupt(&others, Disruption::Kill);
-        others.into_iter().for_each(|host| cluster.revive(host));
+        keep_for_storage(cluster, &others);
         await_steps(cluster, 100);
         pause(cluster, "job");
         for job in ["a", "z"] {
@@ -381,5 +385,79 @@ fn a_new_leader_adopts_no_generation_that_writes_to_a_draining_host() {
         cluster.revive(server);
         cluster.poll_until("it goes on", 1, |it| position(it).step > before.step);
         assert!(position(cluster).generation > before.generation);
+    });
+}
+
+/// Runs `script` on a job whose state is large beside its other traffic, and lies on hosts 0 and 1. It gets the link that
+/// would carry that state in so many seconds.
+fn on_a_large_state(seconds: u64, script: impl FnOnce(&mut Scripted<'_>, Ailment)) {
+    let settings = ["model.expert_width=128", "save.keep_every=0", "save.rollback_share=0", "eval.every=0"];
+    SIMULATOR.run_script(1, &pool(5, 0, 2), &settings, |cluster| {
+        cluster.answers_while_computing = true;
+        keep_for_storage(cluster, &[2, 3, 4]);
+        await_steps(cluster, 4);
+        let state_bytes = cluster.job_file(&settings).description().sum(|chunk| chunk.bytes());
+        script(cluster, Ailment::NarrowLink { kbit_per_s: 8 * state_bytes / 1000 / seconds });
+    });
+}
+
+#[test]
+fn the_last_save_of_partners_that_leave_costs_them_no_hand_over() {
+    LazyLock::force(&SIMULATOR);
+    let cases = [8, 12, 16, 20, 24].into_par_iter().flat_map(|it| [(it, 1000), (it, 3000), (it, 6000)]);
+    let losses = cases.filter(|&(seconds, after_ms)| {
+        let mut is_lost = false;
+        on_a_large_state(seconds, |cluster, link| {
+            slow_down(cluster, &[0, 1], link);
+            cluster.wait(after_ms);
+            give_notice(cluster, &[0, 1], NOTICE_MS);
+            await_exits(cluster, &[0, 1]);
+            is_lost = fewest_copies(cluster, "job", &[0, 1]) == 0;
+        });
+        is_lost
+    });
+    assert_eq!(losses.collect::<Vec<_>>(), []);
+}
+
+#[test]
+fn a_receiver_with_a_narrow_link_costs_no_hand_over() {
+    for receiver in 2..5 {
+        on_a_large_state(200, |cluster, link| {
+            pause(cluster, "job");
+            slow_down(cluster, &[receiver], link);
+            give_notice(cluster, &[0, 1], NOTICE_MS);
+            await_exits(cluster, &[0, 1]);
+            assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "host {receiver} is slow");
+        });
+    }
+}
+
+#[test]
+fn idle_partners_whose_leader_goes_with_them_hand_over_under_the_standby() {
+    let mut scenario = pool(5, 0, 2);
+    scenario.layout.server_count = 2;
+    on_a_job(1, &scenario, &[], |cluster| {
+        let (pair, leader) = (hosts_of(cluster, "job"), cluster.leader());
+        pause(cluster, "job");
+        give_notice(cluster, &pair, NOTICE_MS);
+        cluster.disrupt(&[leader], Disruption::Kill);
+        await_exits(cluster, &pair);
+        assert!(fewest_copies(cluster, "job", &pair) > 0);
+    });
+}
+
+#[test]
+fn a_leader_that_is_stopped_first_finishes_the_hand_overs() {
+    on_a_job(1, &pool(5, 0, 2), &[], |cluster| {
+        let pair = hosts_of(cluster, "job");
+        pause(cluster, "job");
+        slow_down(cluster, &pair, Ailment::NarrowLink { kbit_per_s: 400 });
+        give_notice(cluster, &pair, NOTICE_MS);
+        let stop = async |leader: Leader| {
+            leader.save_before_stopping().await;
+            Ok(())
+        };
+        cluster.ask(60_000, stop).unwrap();
+        assert_eq!(fewest_copies(cluster, "job", &pair), 2);
     });
 }

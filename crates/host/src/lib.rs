@@ -135,19 +135,21 @@ pub async fn serve_until_notice(
                     running: last_work.running().cloned(),
                 }
             };
+            // Another server may be there, until the first calls have shown otherwise.
+            let reached_at = &Mutex::new((servers.len() > 1).then_some(lost_at));
             let (endpoint, hello, last_leader) = (&endpoint, &hello, deposed.take());
             let calls = servers.iter().enumerate().map(|(index, server)| {
                 Box::pin(async move {
                     if last_leader == Some(index) {
                         sleep(REDIAL_DEPOSED_AFTER).await;
                     }
-                    connect_until_accepted(endpoint, server, hello).await
+                    connect_until_accepted(endpoint, server, hello, reached_at).await
                 })
             });
             let ((sender, receiver), leader, _) = tokio::select! {
                 biased;
                 accepted = select_all(calls) => accepted,
-                () = work_without_leader(&mut supervisor, last_work, exits_at.clone()) => return,
+                () = work_without_leader(&mut supervisor, last_work, reached_at, exits_at.clone()) => return,
             };
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             let (roll_call, hello) = (
@@ -230,10 +232,15 @@ async fn connect_until_accepted(
     endpoint: &Endpoint,
     server: &str,
     hello: impl Fn() -> Hello,
+    reached_at: &Mutex<Option<Instant>>,
 ) -> (Sender, Receiver) {
+    let greet = || {
+        *reached_at.lock() = Some(Instant::now());
+        hello()
+    };
     let (heartbeat_timeout, mut pause) = (hello().info.heartbeat_timeout, REDIAL_FIRST);
     loop {
-        match timeout(heartbeat_timeout, call(endpoint, server, &hello)).await {
+        match timeout(heartbeat_timeout, call(endpoint, server, &greet)).await {
             Ok(Ok(Ok(connection))) => return connection,
             Ok(Ok(Err(why))) => {
                 tracing::error!("{server} refuses this host: {why}");
@@ -286,7 +293,12 @@ async fn call(
 }
 
 /// Looks after the job's process while there is no leader. Returns if the host has a notice, and nothing to wait for.
-async fn work_without_leader(supervisor: &mut Supervisor, last_work: &Mutex<LastWork>, notice: impl Future) {
+async fn work_without_leader(
+    supervisor: &mut Supervisor,
+    last_work: &Mutex<LastWork>,
+    reached_at: &Mutex<Option<Instant>>,
+    notice: impl Future,
+) {
     let (lost_at, mut notice, mut has_notice) = (Instant::now(), std::pin::pin!(notice), false);
     while !has_notice || last_work.lock().is_training() {
         let patience = if has_notice { LEADER_AWAITED_WITH_NOTICE } else { LEADERLESS_WORK_MAX };
@@ -300,6 +312,11 @@ async fn work_without_leader(supervisor: &mut Supervisor, last_work: &Mutex<Last
             }
             (id, report) = supervisor.next_report() => { last_work.lock().note_report(&id, &report); }
         }
+    }
+    // Its disk may have last copies, and a server that it reaches may be about to lead.
+    let may_get_a_leader = || reached_at.lock().is_some_and(|at| at.elapsed() < 2 * REDIAL_MAX);
+    while may_get_a_leader() && lost_at.elapsed() < LEADER_AWAITED_WITH_NOTICE {
+        sleep(REDIAL_FIRST).await;
     }
 }
 

@@ -4,9 +4,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trimtab_checkpoint::JobId;
 use trimtab_job::Job;
 
@@ -22,6 +23,8 @@ use crate::state::register::register_id;
 use crate::tasks::jobs::{records, restore};
 use crate::tasks::register;
 use crate::tasks::register::witness::witness_again;
+
+const NOTICES_POLL: Duration = Duration::from_millis(100);
 
 impl Leader {
     /// If job `id` gains or loses a name, this overtakes the earlier attempts that gave the name and meant another job.
@@ -192,28 +195,19 @@ impl Leader {
     }
 
     /// Waits, for a bounded time, until every job has saved the steps that it has finished. The pool may be stopping as a whole,
-    /// so hosts that have a notice get to finish the step in progress too.
+    /// or with the machines of some hosts, so those that have a notice get to finish the step in progress, and to hand over.
     pub async fn save_before_stopping(&self) {
-        let mut progress = self.term.progress();
-        let running = Vec::from_iter(
-            self.term
-                .state()
-                .jobs
-                .iter()
-                .filter(|(_, it)| !it.live.involved.is_empty())
-                .map(|(id, _)| id.clone()),
-        );
-        let awaits_a_notice = || {
+        let running = {
             let state = self.term.state();
-            running
-                .iter()
-                .filter_map(|id| state.jobs.get(id))
-                .flat_map(|job| &job.live.involved)
-                .any(|host| state.notice(host).is_some())
+            Vec::from_iter(state.jobs.keys().filter(|id| !state.jobs[*id].live.involved.is_empty()).cloned())
         };
         let save = async {
             join_all(running.iter().map(|id| self.save_finished_work(id))).await;
-            while awaits_a_notice() && progress.changed().await.is_ok() {}
+            // The same signal may be reaching hosts in this moment.
+            sleep(NOTICES_POLL).await;
+            while !self.term.state().leavers().is_empty() {
+                sleep(NOTICES_POLL).await;
+            }
         };
         let _ = timeout(PAUSE_WAIT_MAX, self.term.over.run_until_cancelled(save)).await;
     }

@@ -4,28 +4,34 @@
 //! - A notice belongs to a session, so a host that has restarted has none. It repeats its notice to a new leader.
 //! - A host is *released* when it is told to leave, or is shown as drained. That happens only if it had no duty before its files
 //!   were counted, and has none in the event that releases it. It gets none afterwards.
+//! - No step is committed while one of its files is only on hosts that have a notice, unless no other host could take it.
 //! - Nothing durable names a spot host as part of the pool, so one that is forgotten may come back as a new one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol as protocol;
 
 use crate::state::jobs::suitability::stable_holders;
-use crate::state::{JobEntry, Order, State, Task};
+use crate::state::{JobEntry, Live, Order, State, Task};
 
 /// Until then a spot host is shown as down, and keeps its backoff if it returns.
 pub(super) const SPOT_HOSTS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// One part in so many of a notice is kept for handing over.
 const HANDOVER_DIVISOR: u32 = 5;
+/// A job whose saved step is not handed over after one part in so many stops, since its next save takes the same links.
+const SHARED_LINKS_DIVISOR: u32 = 4;
 
 /// What a host has said of its end.
 #[derive(Clone, Copy)]
 pub(crate) struct Notice {
     /// No step is waited for beyond this.
     pub works_until: Instant,
+    shares_links_until: Instant,
     ends_at: Instant,
     is_let_go: bool,
 }
@@ -33,7 +39,17 @@ pub(crate) struct Notice {
 impl Notice {
     pub fn of(length: Duration) -> Self {
         let ends_at = Instant::now() + length;
-        Self { works_until: ends_at - length / HANDOVER_DIVISOR, ends_at, is_let_go: false }
+        Self {
+            works_until: ends_at - length / HANDOVER_DIVISOR,
+            shares_links_until: Instant::now() + length / SHARED_LINKS_DIVISOR,
+            ends_at,
+            is_let_go: false,
+        }
+    }
+
+    /// Whether its host may still work for a job.
+    pub fn leaves_time_for(&self, live: &Live, now: Instant) -> bool {
+        now < if live.is_endangered { self.shares_links_until } else { self.works_until }
     }
 }
 
@@ -81,6 +97,26 @@ impl State {
         !self.hosts[host].is_spot()
             && stable_holders(self).next().is_none()
             && self.hosts.values().any(|host| host.is_spot())
+    }
+
+    /// Whether all holders of some file that the job's generation writes may have a notice. One of each file's is stable.
+    pub fn may_leave_with_a_step(&self, job: &JobId) -> bool {
+        let JobEntry { record, live } = &self.jobs[job];
+        let mut leavers = live.involved.iter().filter(|id| self.notice(id).is_some());
+        leavers.clone().count() >= record.submission.job.spec.save.copies
+            && leavers.any(|id| !self.hosts[id].is_spot())
+    }
+
+    /// The manifests of the steps whose commits wait for a hand-over.
+    pub fn steps_to_hand_over(&self) -> Vec<FileId> {
+        self.jobs.values().filter_map(|entry| entry.live.awaits_hand_over.clone()).collect()
+    }
+
+    pub(super) fn note_last_copies(&mut self, endangered: &BTreeSet<JobId>, safe: &[FileId]) {
+        for (id, JobEntry { live, .. }) in &mut self.jobs {
+            live.is_endangered = endangered.contains(id);
+            live.awaits_hand_over.take_if(|manifest| safe.contains(manifest));
+        }
     }
 
     pub fn leavers(&self) -> Vec<Leaver> {

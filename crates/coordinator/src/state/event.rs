@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::time::Instant;
+use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::{DataRoots, StepRecord};
 use trimtab_protocol::vitals::FromHost;
@@ -34,6 +35,8 @@ pub(crate) enum Event<'a> {
     Left(&'a HostId, u64, Instant),
     /// No file depends on these hosts, which have a notice.
     HandedOver(Vec<Leaver>),
+    /// The saved steps of these jobs have last copies on such hosts, and the unsaved steps with these manifests have none.
+    LastCopiesCounted(BTreeSet<JobId>, Vec<FileId>),
     HandOverEnded,
 
     /// The hosts have gathered, and the store has been compared with their disks. Clients are about to be answered.
@@ -65,6 +68,8 @@ pub(crate) enum Event<'a> {
     Planned(Box<Plan>),
     /// Every expert has processed tokens.
     Serving(&'a JobId),
+    /// The step with this manifest is written, perhaps only to hosts that have a notice. Without one, it is given up.
+    AwaitsHandOver(&'a JobId, Option<FileId>),
     /// The job's record has moved to the last of these steps.
     Committed(&'a Generation, Vec<Arc<StepRecord>>, Option<Recovery>),
     SuccessorPlanned(&'a Draft, Vec<Preparation>),
@@ -156,7 +161,9 @@ impl State {
             Event::Heard(host, message) => self.hear(host, message),
             Event::Left(host, session, heard_at) => self.host_left(host, session, heard_at),
             Event::HandedOver(hosts) => self.let_go(hosts),
+            Event::LastCopiesCounted(endangered, safe) => self.note_last_copies(&endangered, &safe),
             Event::HandOverEnded => {
+                self.note_last_copies(&BTreeSet::new(), &[]);
                 self.is_handing_over = false;
                 self.start_handover();
             }
@@ -181,6 +188,7 @@ impl State {
 
             Event::ListingsOverdue(job, hosts) => self.start_disk_probes(job, hosts),
             Event::Planned(plan) => self.start_generation(*plan),
+            Event::AwaitsHandOver(job, manifest) => self.job(job).live.awaits_hand_over = manifest,
             Event::Serving(job) => self.note_serving(job),
             Event::Committed(generation, steps, recovery) => self.note_commit(generation, steps, recovery),
             Event::SuccessorPlanned(draft, preparations) => self.prepare_successor(draft, preparations),

@@ -51,6 +51,10 @@ pub(crate) struct Live {
     pub awaited_by_successor: BTreeSet<HostId>,
     /// Whether the latest inventory of all jobs has listed any of its state, saved or not.
     pub has_state_on_disks: bool,
+    /// The manifest of the step whose commit waits until staying hosts have all its files.
+    pub awaits_hand_over: Option<FileId>,
+    /// Whether some file of its saved step is only on hosts that have a notice, and is being handed over.
+    pub is_endangered: bool,
     /// The hosts that have the copies of a step to which its record is being moved.
     pub adopts_from: BTreeSet<HostId>,
     /// The hosts that it had under the last leader, while they are reserved for it.

@@ -190,7 +190,7 @@ impl State {
                     || live.wind_down.slow_hosts.get(id).is_some_and(|&until| now < until))
                 && !self.register.quarantine().holds(id)
         };
-        let has_time = |id: &HostId| self.notice(id).is_none_or(|notice| now < notice.works_until);
+        let has_time = |id: &HostId| self.notice(id).is_none_or(|notice| notice.leaves_time_for(live, now));
         let culprit = live.health.stall.as_ref().and_then(|stall| stall.host.as_ref());
         let is_bounded_by_a_notice = live.involved.iter().any(|id| self.notice(id).is_some())
             && culprit.is_none_or(|id| target.binary_search(id).is_ok());

@@ -40,7 +40,7 @@ const RECORD_BYTES_PARSED_IN_PLACE: usize = 256 << 10;
 /// So many of a generation's first commits supersede the steps of an earlier one, which only the repairer removes.
 const COMMITS_OVER_OLD_STEPS: u64 = 2;
 const REMOVALS_AWAITED_FOR: Duration = Duration::from_secs(3);
-const REMOVALS_POLL: Duration = Duration::from_millis(50);
+const POLL: Duration = Duration::from_millis(50);
 
 struct Driver<'a> {
     term: &'a Arc<Term>,
@@ -221,8 +221,21 @@ impl Driver<'_> {
         self.term.repair.notify_one();
         while *self.term.collected_as_of.lock() <= Some(asked_at) && asked_at.elapsed() < REMOVALS_AWAITED_FOR
         {
-            sleep(REMOVALS_POLL).await;
+            sleep(POLL).await;
         }
+    }
+
+    /// Says whether staying hosts have got all files of a step before its generation had to end.
+    async fn await_hand_over(&self, generation: &Generation, manifest: &FileId) -> bool {
+        self.term.handle(Event::AwaitsHandOver(self.job, Some(manifest.clone())));
+        while self.term.state().jobs[self.job].live.awaits_hand_over.is_some() {
+            if generation.reason_to_end(&self.term.state()).is_some() {
+                self.term.handle(Event::AwaitsHandOver(self.job, None));
+                return false;
+            }
+            sleep(POLL).await;
+        }
+        true
     }
 
     /// Commits a step by swapping the job's record. Returns whether the generation continues.
@@ -237,6 +250,11 @@ impl Driver<'_> {
         let record = steps.last().expect("a prepared step has a record").clone();
         let is_adopted = self.term.state().jobs[self.job].is_adopted();
         if is_adopted && !takeover::check_first_step(self.term, generation, &manifest).await {
+            return Ok(false);
+        }
+        if self.term.state().may_leave_with_a_step(self.job)
+            && !self.await_hand_over(generation, &manifest).await
+        {
             return Ok(false);
         }
         let interruption = self.term.state().jobs[self.job].live.interruption.clone();

@@ -449,6 +449,8 @@ async fn newest_step<'a>(
                 Some(manifest) => with_every_chunk(term, job, manifest, candidate, inventory).await.is_ok(),
                 None => false,
             },
+            // The saved step needs the links first.
+            Adoption::OnceReplicated(_) if term.state().jobs[id].live.is_endangered => false,
             Adoption::OnceReplicated(files) => complete_copies(term, inventory, id, &files, copies)
                 .await
                 .map(|hosts| holders = hosts)

@@ -20,10 +20,10 @@ use trimtab_checkpoint::files::FileId;
 use crate::inventory::{FailedRoutes, Inventory, Preferences, TIMEOUT};
 use crate::state::{Event, Leaver};
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::membership::last_copies::{AtRisk, Newest, Risk, at_risk, prioritize, receivers};
+use crate::tasks::membership::last_copies::{Age, AtRisk, Newest, Risk, at_risk, prioritize, receivers};
+use crate::tasks::membership::transfers::{Parcel, Transfer, Transfers};
 use crate::tasks::term::Term;
 
-const COPIES_AT_ONCE_PER_HOST: usize = 8;
 const MANIFESTS_AT_ONCE: usize = 16;
 /// Manifests only decide the order.
 const MANIFESTS_AWAITED_FOR: Duration = Duration::from_secs(1);
@@ -35,23 +35,18 @@ const LISTING_AWAITED_MIN: Duration = Duration::from_secs(1);
 /// A host that waits only for further copies is let go this long before its notice ends.
 const TIME_TO_EXIT: Duration = Duration::from_secs(1);
 
-/// One host's part of the work.
-#[derive(Default)]
-struct Sender {
-    /// A file is in the queue of each host that could send it.
-    queue: VecDeque<(FileId, Risk)>,
-    under_way: usize,
-}
-
 #[derive(Default)]
 struct HandOver {
     /// The hosts as they were when the latest inventory was begun.
     leavers: Vec<Leaver>,
+    /// The manifests of the steps whose commits were waiting then.
+    unsaved_steps: Vec<FileId>,
     inventory: Option<Arc<Inventory>>,
-    senders: BTreeMap<HostId, Sender>,
+    /// A file is in the queue of each host that could send it.
+    queues: BTreeMap<HostId, VecDeque<Parcel>>,
     /// When the latest copy of each file ended, unless it is under way.
     attempts: BTreeMap<FileId, Option<Instant>>,
-    begun_copies: usize,
+    transfers: Transfers,
     /// By the name of the manifest.
     newest: BTreeMap<FileId, Arc<Newest>>,
     failed_routes: FailedRoutes,
@@ -75,8 +70,12 @@ pub(crate) async fn run(term: &Arc<Term>) {
             if leavers.is_empty() {
                 return drop(term.handle(Event::HandOverEnded));
             }
-            if Instant::now() >= is_due_at || leavers.iter().any(|it| !work.leavers.contains(it)) {
-                work.leavers = leavers;
+            let unsaved_steps = term.state().steps_to_hand_over();
+            if Instant::now() >= is_due_at
+                || leavers.iter().any(|it| !work.leavers.contains(it))
+                || unsaved_steps.iter().any(|it| !work.unsaved_steps.contains(it))
+            {
+                (work.leavers, work.unsaved_steps) = (leavers, unsaved_steps);
                 surveying.set(work.survey(term).fuse());
                 is_due_at = Instant::now() + 2 * TIMEOUT;
             }
@@ -88,8 +87,8 @@ pub(crate) async fn run(term: &Arc<Term>) {
                 work.take_in(term, survey);
                 is_due_at = is_due_at.min(Instant::now() + PAUSE_BETWEEN_INVENTORIES);
             }
-            Some((host, file, has_worked)) = copies.next() => {
-                if work.end_copy(&host, file) && has_worked {
+            Some((number, has_worked)) = copies.next() => {
+                if work.end_copy(number, has_worked) && has_worked {
                     is_due_at = Instant::now();
                 }
             }
@@ -132,16 +131,32 @@ impl HandOver {
 
     /// Replaces the queues, and lets the hosts go that are done.
     fn take_in(&mut self, term: &Arc<Term>, Survey { inventory, has_receivers, files, newest }: Survey) {
-        self.senders.retain(|_, sender| {
-            sender.queue.clear();
-            sender.under_way > 0
-        });
+        let jobs_with_last_copies = |age: Age| {
+            BTreeSet::from_iter(
+                files
+                    .iter()
+                    .filter(|it| it.risk == Risk::Lost && it.age <= age)
+                    .map(|it| it.file.job.clone()),
+            )
+        };
+        let (endangered, unfinished) =
+            (jobs_with_last_copies(Age::Newest), jobs_with_last_copies(Age::Unsaved));
+        let is_safe = |manifest: &&FileId| {
+            let state = term.state();
+            let is_counted =
+                |id: &HostId| state.notice(id).is_none() || inventory.host(id).is_some() || !has_receivers;
+            !unfinished.contains(&manifest.job)
+                && state.jobs[&manifest.job].live.involved.iter().all(is_counted)
+        };
+        let safe_steps = self.unsaved_steps.iter().filter(is_safe).cloned().collect();
+        term.handle(Event::LastCopiesCounted(endangered, safe_steps));
+        self.queues.clear();
         let mut worst_risks = BTreeMap::new();
-        for AtRisk { file, risk, leavers } in files {
+        for AtRisk { file, risk, age, leavers } in files {
             for host in leavers {
                 worst_risks.entry(host.clone()).or_insert(risk);
                 if risk != Risk::AwaitsRepair {
-                    self.senders.entry(host).or_default().queue.push_back((file.clone(), risk));
+                    self.queues.entry(host).or_default().push_back(Parcel { file: file.clone(), risk, age });
                 }
             }
         }
@@ -156,60 +171,60 @@ impl HandOver {
         (self.inventory, self.newest) = (Some(inventory.into()), newest);
     }
 
-    /// Each copy gives its sender, its file, and whether it has added a holder.
-    fn begin_copies<'a>(
-        &mut self,
-        term: &'a Term,
-    ) -> Vec<impl Future<Output = (HostId, FileId, bool)> + use<'a>> {
+    /// Each copy gives its number, and whether it has added a holder.
+    fn begin_copies<'a>(&mut self, term: &'a Term) -> Vec<impl Future<Output = (usize, bool)> + use<'a>> {
         let mut copies = Vec::new();
         let Some(inventory) = &self.inventory else { return copies };
-        for (host, sender) in &mut self.senders {
-            while sender.under_way < COPIES_AT_ONCE_PER_HOST
-                && let Some((file, risk)) = sender.queue.pop_front()
+        for Leaver { id, ends_at, .. } in &self.leavers {
+            let queue = self.queues.entry(id.clone()).or_default();
+            for parcel in self.transfers.take_lagging(id, *ends_at, &targets(inventory, 0)) {
+                self.attempts.insert(parcel.file.clone(), Some(inventory.begun_at));
+                queue.push_front(parcel);
+            }
+            while queue.front().is_some_and(|next| self.transfers.may_begin(id, next))
+                && let Some(parcel) = queue.pop_front()
             {
                 let is_seen =
                     |ended_at: &Option<Instant>| ended_at.is_some_and(|at| at <= inventory.begun_at);
-                if self.attempts.get(&file).is_none_or(is_seen) {
-                    self.attempts.insert(file.clone(), None);
-                    (sender.under_way, self.begun_copies) = (sender.under_way + 1, self.begun_copies + 1);
-                    let (inventory, host, turn) = (inventory.clone(), host.clone(), self.begun_copies);
-                    copies.push(async move {
-                        let has_worked = copy(term, &inventory, &host, &file, risk, turn).await;
-                        (host, file, has_worked)
-                    });
+                if self.attempts.get(&parcel.file).is_none_or(is_seen) {
+                    self.attempts.insert(parcel.file.clone(), None);
+                    let targets = targets(inventory, parcel.file.bytes);
+                    let ((number, transfer), inventory) =
+                        (self.transfers.begin(id, parcel, &targets), inventory.clone());
+                    copies.push(async move { (number, copy(term, &inventory, transfer).await) });
                 }
             }
         }
         copies
     }
 
-    /// Says whether that host has nothing left to send.
-    fn end_copy(&mut self, host: &HostId, file: FileId) -> bool {
-        self.attempts.insert(file, Some(Instant::now()));
-        let sender = self.senders.get_mut(host).expect("a sender stays while it has a copy under way");
-        sender.under_way -= 1;
-        sender.under_way == 0 && sender.queue.is_empty()
+    /// Says whether its sender has nothing else of that urgency left, so that a new inventory may show something done.
+    fn end_copy(&mut self, number: usize, has_worked: bool) -> bool {
+        let Some(Transfer { parcel, sender, .. }) = self.transfers.end(number, has_worked) else {
+            return false;
+        };
+        self.attempts.insert(parcel.file, Some(Instant::now()));
+        self.transfers.is_idle(&sender)
     }
 }
 
-/// The stable hosts take first copies by `turn`.
-async fn copy(
-    term: &Term,
-    inventory: &Inventory,
-    from: &HostId,
-    file: &FileId,
-    risk: Risk,
-    turn: usize,
-) -> bool {
+/// The hosts that are first choice for a last copy of so many bytes.
+fn targets(inventory: &Inventory, bytes: u64) -> Vec<&HostId> {
+    let stable = inventory
+        .hosts
+        .iter()
+        .zip(0..)
+        .filter(|(host, _)| !host.draining && !host.is_spot && !host.in_backoff);
+    stable.filter(|(_, index)| inventory.room_bytes(*index) >= bytes).map(|(host, _)| &host.peer.id).collect()
+}
+
+async fn copy(term: &Term, inventory: &Inventory, Transfer { parcel, sender, target, .. }: Transfer) -> bool {
+    let Parcel { file, risk, .. } = &parcel;
     let Ok(_copying) = term.copier.gate(&file.job).try_read_owned() else { return false };
-    let hosts = &inventory.hosts;
-    let stable = Vec::from_iter((0..hosts.len()).filter(|&it| !hosts[it].draining && !hosts[it].is_spot));
-    let (copies, target) = match risk {
-        Risk::ShortOf(copies) => (copies, None),
-        _ => (1, turn.checked_rem(stable.len()).map(|place| stable[place])),
-    };
-    let source = hosts.iter().position(|host| host.peer.id == *from);
-    let preferences = Preferences { twin: None, source, targets: target.as_slice() };
+    let index_of = |id: HostId| inventory.hosts.iter().position(|host| host.peer.id == id);
+    let (copies, target) =
+        (if let Risk::ShortOf(copies) = risk { *copies } else { 1 }, target.and_then(index_of));
+    let preferences = Preferences { twin: None, source: index_of(sender), targets: target.as_slice() };
     inventory.replicate_with(file, None, copies, preferences).await.len()
         > inventory.lasting_holders(file).len()
 }

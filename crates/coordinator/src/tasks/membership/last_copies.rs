@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A copy counts only on a host that stays, and so on none that is draining or has a notice.
 //! - A file that a staying stable host has is left to the repairer, so a host that only restarts moves no other.
-//! - The newest steps of all jobs come before any older step, and every first copy comes before any second.
+//! - The newest steps of all jobs come before the unsaved ones and then the older ones, and every first copy comes before any second.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,10 +34,19 @@ impl Risk {
     }
 }
 
+/// Which step needs a file. The most urgent is first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Age {
+    Newest,
+    Unsaved,
+    Older,
+}
+
 /// A file that some hosts should not leave without.
 pub(super) struct AtRisk {
     pub file: FileId,
     pub risk: Risk,
+    pub age: Age,
     pub leavers: Vec<HostId>,
 }
 
@@ -104,7 +113,10 @@ pub(super) fn at_risk(
             Some(Risk::AwaitsRepair).filter(|_| !leavers.is_empty() && file.kind != Kind::Submission)?
         };
         let leavers = leavers.into_iter().map(|host| inventory.hosts[host].peer.id.clone()).collect();
-        Some(AtRisk { file: file.clone(), risk, leavers })
+        let is_unsaved = file.kind != Kind::Submission
+            && state.jobs.get(&file.job).is_some_and(|it| file.step > it.known_step());
+        let age = if is_unsaved { Age::Unsaved } else { Age::Newest };
+        Some(AtRisk { file: file.clone(), risk, age, leavers })
     });
     judged.collect()
 }
@@ -117,6 +129,7 @@ fn may_be_saved(state: &State, file: &FileId) -> bool {
         (_, Some(job)) if job.record.submission.desired_state == DesiredState::Delete => false,
         (_, Some(job)) => {
             file.step <= job.known_step()
+                || job.live.awaits_hand_over.as_ref().is_some_and(|it| file.step <= it.step)
                 || !job.live.is_current
                 || job.live.awaits_adoption
                 || state.register.floor_above(&file.job, &job.record).is_some()
@@ -137,8 +150,9 @@ pub(super) fn prioritize(files: &mut Vec<AtRisk>, newest: &BTreeMap<JobId, &Newe
     for AtRisk { file, .. } in files.iter().filter(|it| is_of_newest_step(&it.file)) {
         *newest_bytes.entry(file.job.clone()).or_default() += file.bytes;
     }
-    files.sort_by_cached_key(|AtRisk { file, risk, .. }| {
+    files.iter_mut().filter(|it| !is_of_newest_step(&it.file)).for_each(|it| it.age = Age::Older);
+    files.sort_by_cached_key(|AtRisk { file, risk, age, .. }| {
         let job_bytes = newest_bytes.get(&file.job).copied().unwrap_or(0);
-        (*risk, !is_of_newest_step(file), job_bytes, file.job.clone(), Reverse(file.step))
+        (*risk, *age, job_bytes, file.job.clone(), Reverse(file.step))
     });
 }

@@ -9,6 +9,7 @@
 
 pub(crate) mod hand_over;
 mod last_copies;
+mod transfers;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
