@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use trimtab_chaos::nemesis::{Disruption, Layout, Node, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
-use trimtab_coordinator::{HostState, HostView, Leader};
+use trimtab_coordinator::{Account, HostState, HostView, Leader};
 
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
 
@@ -69,5 +69,31 @@ fn a_host_whose_vote_stands_in_for_an_absent_one_keeps_draining_and_says_why() {
         await_release(cluster, 2);
         cluster.disrupt(&[2], Disruption::Kill);
         save_more(cluster);
+    });
+}
+
+#[test]
+fn the_last_stable_host_confirms_orders_alone_once_the_drained_ones_have_stopped() {
+    run(|cluster| {
+        [1, 2].into_iter().for_each(|host| drain(cluster, host));
+        [1, 2].into_iter().for_each(|host| await_release(cluster, host));
+        cluster.disrupt(&[1, 2, 3, 4], Disruption::Kill);
+        let add = async |leader: Leader| {
+            leader.add_account(blake3::hash(b"token"), &Account { user: "bo".into(), is_admin: false }).await
+        };
+        assert!(cluster.ask(30_000, add).is_some());
+    });
+}
+
+#[test]
+fn a_spot_host_may_be_forgotten_again_under_the_next_leader() {
+    run(|cluster| {
+        let forget = async |leader: Leader| leader.forget(&"h4".parse().unwrap()).await;
+        cluster.disrupt(&[4], Disruption::Kill);
+        assert!(cluster.ask(30_000, forget).is_some());
+        let server = cluster.leader();
+        cluster.disrupt(&[server], Disruption::Kill);
+        cluster.revive(server);
+        assert!(cluster.ask(30_000, forget).is_some());
     });
 }

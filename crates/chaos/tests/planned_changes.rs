@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use trimtab_chaos::nemesis::{Disruption, Layout, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Layout, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_coordinator::Leader;
 
@@ -68,4 +68,13 @@ fn the_first_host_of_a_new_rack_discards_no_step_whether_it_trains_or_only_keeps
             assert_eq!(steps_repeated_for(cluster, |it| it.revive(1)), 0, "{hosts}");
         });
     }
+}
+
+#[test]
+fn nor_does_the_end_of_a_drain_of_a_racks_only_host() {
+    run(|cluster| {
+        cluster.wait(15_000);
+        assert!(cluster.order(Order::Drain(1), 60_000));
+        assert_eq!(steps_repeated_for(cluster, |it| assert!(it.order(Order::Undrain(1), 60_000))), 0);
+    });
 }

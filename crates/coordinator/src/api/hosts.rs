@@ -55,7 +55,7 @@ impl Leader {
     pub async fn forget(&self, id: &HostId) -> Result<(), LeaderError> {
         let is_repeated = {
             let state = self.term.state();
-            state.forgotten.contains_key(id) || state.forgotten_spot_hosts.contains(id)
+            state.forgotten.contains_key(id) || state.has_gone_for_good(id)
         };
         if !is_repeated {
             self.check_has_host(id)?;

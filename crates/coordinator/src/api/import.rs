@@ -222,7 +222,8 @@ impl Leader {
         copies: usize,
     ) -> Result<JobView, LeaderError> {
         let id = &name.job;
-        self.complete_copies(name, manifest, lost, copies).await?;
+        let racks = self.term.state().min_racks_to_import(&submission.job.spec).min(copies);
+        self.complete_copies(name, manifest, lost, (copies, racks)).await?;
         // A later leader may have swept the files away.
         self.confirm().await?;
         self.change(id, Subject::JobFile, |record| {
@@ -244,7 +245,7 @@ impl Leader {
         name: &FileId,
         newest: &Manifest,
         lost: &BTreeSet<FileId>,
-        copies: usize,
+        (copies, racks): (usize, usize),
     ) -> Result<(), LeaderError> {
         let inventory = self.term.fencing_inventory(Some(&name.job)).await;
         let mut files = BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([name]).cloned());
@@ -253,8 +254,14 @@ impl Leader {
             files.extend(manifest.map_err(|_| too_few(0, copies, earlier))?.shard_files().cloned());
         }
         let files = Vec::from_iter(files.into_iter().filter(|file| !lost.contains(file)));
-        let completed = lasting::complete_copies(&self.term, &inventory, &name.job, &files, copies).await;
-        completed.map(drop).map_err(|(file, stored)| too_few(stored, copies, file))
+        let completed =
+            lasting::complete_copies(&self.term, &inventory, &name.job, &files, (copies, racks)).await;
+        completed.map(drop).map_err(|(file, stored)| match stored >= copies && racks > 1 {
+            true => LeaderError::Unavailable(format!(
+                "{file} needs copies in {racks} racks (save.min_racks), one of them on a stable host; start a host in another rack"
+            )),
+            false => too_few(stored, copies, file),
+        })
     }
 }
 

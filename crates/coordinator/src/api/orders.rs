@@ -295,8 +295,7 @@ impl Leader {
     /// Whether no change can be confirmed, however much room the disks have.
     fn lacks_a_second_disk(&self) -> bool {
         let state = self.term.state();
-        state.hosts.values().filter(|host| host.session.is_some()).count()
-            < state.stable_hosts().count().min(2)
+        state.hosts.values().filter(|host| host.session.is_some()).count() < state.disks_for_a_revision()
     }
 
     pub(super) fn check_may_change(&self, id: &JobId) -> Result<(), LeaderError> {

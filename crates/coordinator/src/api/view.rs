@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::record::{DesiredState, JobRecord, Recovery, Submission};
 use crate::state::health::Stall;
 use crate::state::health::progress::Computing;
-use crate::state::jobs::suitability::{has_memory, holders, lack_of_racks, stable_holders};
+use crate::state::jobs::suitability::{has_holders, has_memory, holders, lack_of_racks, stable_holders};
 use crate::state::{Copies, JobEntry, State};
 
 const NOT_KNOWN_CURRENT: &str = "the hosts that could confirm its saved step are away, and it may have saved more; bring them \
@@ -264,7 +264,7 @@ fn state_of_a_runnable_job(
     let usable = trainers.len() - left_out.keys().filter(|host| trainers.contains(*host)).count();
     let with_room =
         holders(state).filter(|it| !live.full_disks.has(&it.peer.id)).take(job.spec.save.copies).count();
-    let could_run = usable >= job.min_hosts() && with_room >= job.spec.save.copies;
+    let could_run = usable >= job.min_hosts() && has_holders(state, entry, |_| true);
     if let Some(why) = live.full_disks.describe() {
         // The scheduler counts idle hosts towards its share though they are full, so it gets no others before a job ends.
         if !could_run || live.full_disks.keep_it_from_idle_hosts {
@@ -296,7 +296,7 @@ fn job_that_holds_up_drains(state: &State) -> Option<String> {
     };
     state.jobs.iter().filter(has_steps).find_map(|(id, JobEntry { record, .. })| {
         let Submission { job, user, .. } = &record.submission;
-        let (copies, min_racks) = (job.spec.save.copies, job.spec.save.min_racks.unwrap_or(0));
+        let (copies, min_racks) = (job.spec.save.copies, state.min_racks(&job.spec));
         if copies > staying {
             return Some(format!(
                 "job {id} of {user} has `save.copies` = {copies}, and only {staying} hosts can keep them; add hosts, have \

@@ -24,7 +24,7 @@ pub(crate) struct HostEntry {
     pub backoff: Backoff,
     pub pulses: Pulses,
     pub last_rank: Option<LastRank>,
-    /// When it became part of the pool, if that was in this term.
+    /// When it became part of the pool, or its drain was ended, if that was in this term.
     pub added_at: Option<Instant>,
     /// When it was last heard.
     pub heard_at: Option<Instant>,
@@ -225,6 +225,7 @@ impl State {
 
     pub(super) fn drain(&mut self, id: &HostId, draining: bool, now_ms: u64) {
         if let Some(host) = self.hosts.get_mut(id) {
+            host.added_at = (host.draining && !draining).then(Instant::now).or(host.added_at);
             (host.draining, host.drained) = (draining, draining && host.drained);
             host.has_drain_order = true;
             self.register.give_drain_order(id, draining, now_ms);

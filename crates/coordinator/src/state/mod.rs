@@ -41,8 +41,6 @@ pub(crate) struct State {
     /// The hosts that an administrator has declared gone, each with the number of the newest revision at the
     /// time. A later revision that names the host shows that it came back.
     pub forgotten: BTreeMap<HostId, u64>,
-    /// The spot hosts that were forgotten by an order, which may be repeated. No revision lists them, and none was expected.
-    pub forgotten_spot_hosts: BTreeSet<HostId>,
     /// The hosts that have been draining, and without a duty, ever since the latest repair pass began. Any other may have got files that it missed.
     pub(super) draining_all_pass: BTreeSet<HostId>,
     /// Whether a task is copying the last copies of hosts that have a notice.
@@ -79,7 +77,6 @@ impl State {
         Self {
             hosts: BTreeMap::new(),
             forgotten: BTreeMap::new(),
-            forgotten_spot_hosts: BTreeSet::new(),
             draining_all_pass: BTreeSet::new(),
             is_handing_over: false,
             jobs: BTreeMap::new(),

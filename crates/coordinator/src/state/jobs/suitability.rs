@@ -95,12 +95,12 @@ pub(crate) fn spare_holders(state: &State, job: &JobId, now: Instant) -> Vec<Off
     spares
 }
 
-/// Why the job must not save a step now, if the hosts that it has and the spares that it would take are in too few racks.
+/// Why the job must not save a step now, if the hosts that it has and the spares, with or without room, are in too few racks.
 pub(crate) fn lack_of_racks(state: &State, job: &JobId) -> Option<String> {
     let JobEntry { record, live } = &state.jobs[job];
     let wanted =
         record.wants_hosts().then(|| state.min_racks(&record.submission.job.spec)).filter(|&it| it > 1)?;
-    let is_spare = |id: &&HostId| may_hold_copies(state, id) && !live.full_disks.has(id);
+    let is_spare = |id: &&HostId| may_hold_copies(state, id);
     let holders = state.hosts.keys().filter(is_spare).chain(&live.grant);
     too_few_racks(holders.filter_map(|id| Some(&state.session(id)?.info.domain)), wanted)
 }

@@ -264,14 +264,21 @@ impl State {
         self.register.quarantine.try_add(host, job, sanction, why, self.hosts.keys())
     }
 
+    /// Whether only the last order for a host still shows that the pool has had it.
+    pub fn has_gone_for_good(&self, id: &HostId) -> bool {
+        !self.hosts.contains_key(id)
+            && !self.forgotten.contains_key(id)
+            && !self.register.may_list(id)
+            && self.register.drain_order(id).is_some()
+    }
+
     /// Forgets a host that is gone for good, unless it has just come back.
     pub fn forget(&mut self, id: &HostId) {
         if self.hosts.get(id).is_none_or(|host| host.session.is_none()) {
-            let is_spot =
-                self.hosts.remove(id).map_or(self.forgotten_spot_hosts.contains(id), |host| host.is_spot());
+            let is_spot = self.hosts.remove(id).map_or(self.has_gone_for_good(id), |host| host.is_spot());
             if is_spot {
-                self.forgotten_spot_hosts.insert(id.clone());
-                self.end_spot_drain(id);
+                // Revisions keep that order, by which any leader knows a repetition of this one.
+                self.register.give_drain_order(id, false, 0);
             } else {
                 self.forgotten.insert(id.clone(), self.register.head.number);
             }
@@ -412,7 +419,7 @@ impl State {
             draining,
             drain_orders_ms,
             departures_ms: self.departures_ms(),
-            racks: self.racks().into_iter().map(|(rack, id)| (id.clone(), rack.clone())).collect(),
+            racks: self.listed_racks(),
             ..self.register.draft(term_id, &records(&self.jobs))
         };
         self.add_voters(&mut revision);

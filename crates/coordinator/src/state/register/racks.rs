@@ -2,7 +2,7 @@
 //!
 //! Invariant: a rack counts until its hosts are draining or forgotten. Revisions name racks, so a new leader knows absent ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trimtab_checkpoint::HostId;
 use trimtab_job::JobSpec;
@@ -22,18 +22,34 @@ impl State {
         spec.save.min_racks.unwrap_or_else(default)
     }
 
-    /// The first few racks, each with one of its hosts.
-    pub(super) fn racks(&self) -> BTreeMap<&String, &HostId> {
-        let mut racks = BTreeMap::new();
-        for (id, host) in self.stable_hosts().filter(|(_, host)| !host.draining) {
+    /// The same for a fork or a restore, which must not wait for racks that the pool has never had.
+    pub fn min_racks_to_import(&self, spec: &JobSpec) -> usize {
+        self.min_racks(spec).min(self.racks().len())
+    }
+
+    /// The stable hosts that are not draining, as far as their racks are known.
+    fn hosts_with_racks(&self) -> impl Iterator<Item = (&HostId, &String)> {
+        self.stable_hosts().filter(|(_, host)| !host.draining).filter_map(|(id, host)| {
             let info = host.session.as_ref().map(|session| &session.info).or(host.lost_info.as_ref());
-            if let Some(rack) = info.map(|info| &info.domain).or_else(|| self.register.head.racks.get(id)) {
-                racks.entry(rack).or_insert(id);
-            }
-            if racks.len() == LISTED_RACKS_MAX {
+            Some((id, info.map(|info| &info.domain).or_else(|| self.register.head.racks.get(id))?))
+        })
+    }
+
+    /// The first few.
+    fn racks(&self) -> BTreeSet<&String> {
+        let mut racks = BTreeSet::new();
+        for (_, rack) in self.hosts_with_racks() {
+            if racks.insert(rack) && racks.len() == LISTED_RACKS_MAX {
                 break;
             }
         }
         racks
+    }
+
+    /// All hosts of those racks, since any of them may be the last that is forgotten.
+    pub(super) fn listed_racks(&self) -> BTreeMap<HostId, String> {
+        let racks = self.racks();
+        let listed = self.hosts_with_racks().filter(|(_, rack)| racks.contains(rack));
+        listed.map(|(id, rack)| (id.clone(), rack.clone())).collect()
     }
 }

@@ -38,7 +38,7 @@ pub(crate) struct Revision {
     /// It is set where spot hosts let jobs go on with one stable host.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_of_two_will_do: bool,
-    /// One host of each of the first few racks, with its rack.
+    /// The hosts of the first few racks, each with its rack.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub racks: BTreeMap<HostId, String>,
     /// The hosts that are draining, and so train nothing. Those in neither list are spot hosts.

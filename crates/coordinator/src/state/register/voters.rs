@@ -138,6 +138,12 @@ impl State {
         Some(voters.0.into_iter().filter(is_missing).collect())
     }
 
+    /// Two, unless the pool has fewer stable hosts than that, apart from draining ones that have stopped.
+    pub fn disks_for_a_revision(&self) -> usize {
+        let counted = self.stable_hosts().filter(|(_, host)| !host.draining || host.session.is_some());
+        counted.take(2).count().max(self.stable_hosts().take(1).count())
+    }
+
     /// Whether this draining host must stay for its vote. A pool of which no stable host stays has no majority to keep.
     pub fn needs_vote_of(&self, id: &HostId) -> bool {
         let stays = |id: &HostId| self.session(id).is_some() && !self.hosts[id].draining;

@@ -14,21 +14,25 @@ use crate::tasks::term::Term;
 
 const FILES_AT_ONCE: usize = 16;
 
-/// Copies the job's `files` until each has so many `copies` on hosts that stay, and returns those hosts. The error is a
-/// file that lacks some, and how many it has.
+/// Copies the job's `files` until each has so many `copies`, in so many `racks`, on hosts that stay, and returns those hosts. The
+/// error is a file that lacks some, and how many it has.
 pub(crate) async fn complete_copies<'a>(
     term: &Term,
     inventory: &Inventory,
     job: &JobId,
     files: &'a [FileId],
-    copies: usize,
+    (copies, racks): (usize, usize),
 ) -> Result<BTreeSet<HostId>, (&'a FileId, usize)> {
     let stays = |host: &HostInventory| {
         !host.gone.is_cancelled() && term.state().hosts.get(&host.peer.id).is_some_and(|it| !it.is_leaving())
             || planted(Bug::ConfirmsOnLeavingHosts) && !host.draining
     };
     let inventory = &inventory.of_job(job).counting_only(stays);
-    let enough = |file: &'a FileId, holders: Vec<usize>| match inventory.are_too_few(&holders, copies) {
+    let racks_of =
+        |holders: &[usize]| BTreeSet::from_iter(holders.iter().map(|&it| &inventory.hosts[it].domain)).len();
+    let enough = |file: &'a FileId, holders: Vec<usize>| match inventory.are_too_few(&holders, copies)
+        || racks_of(&holders) < racks
+    {
         true => Err((file, holders.len())),
         false => Ok((file, holders)),
     };

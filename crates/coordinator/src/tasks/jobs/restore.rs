@@ -451,7 +451,8 @@ async fn newest_step<'a>(
             },
             // The saved step needs the links first.
             Adoption::OnceReplicated(_) if term.state().jobs[id].live.is_endangered => false,
-            Adoption::OnceReplicated(files) => complete_copies(term, inventory, id, &files, copies)
+            // Its generation has placed the step in enough racks, and a client may have seen it.
+            Adoption::OnceReplicated(files) => complete_copies(term, inventory, id, &files, (copies, 1))
                 .await
                 .map(|hosts| holders = hosts)
                 .is_ok(),

@@ -150,7 +150,7 @@ async fn write(term: &Arc<Term>, safe: oneshot::Sender<bool>) -> Result<(), Depo
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
     let (needed, one_of_two_will_do) = {
         let state = term.state();
-        (state.stable_hosts().count().min(2), state.register.one_of_two_will_do)
+        (state.disks_for_a_revision(), state.register.one_of_two_will_do)
     };
     let (mut targets, spot): (Vec<_>, Vec<_>) = hosts.hosts.iter().partition(|host| !host.is_spot);
     if targets.len() < needed {

@@ -254,7 +254,8 @@ impl<'a> JobRepair<'a> {
             .filter(move |file| self.needs.is_in_doubt(file, known_step) && !is_safe(file));
         // A submission alone is no reason to wait for a third disk, which may be full.
         let has_steps = self.files.snapshot.record.saved.is_some();
-        let min_racks = self.files.snapshot.record.submission.job.spec.save.min_racks.filter(|_| has_steps);
+        let min_racks =
+            has_steps.then(|| term.state().min_racks(&self.files.snapshot.record.submission.job.spec));
         let racks =
             |hosts: &[usize]| BTreeSet::from_iter(hosts.iter().map(|&it| &inventory.hosts[it].domain)).len();
         let is_short = move |(wanted, holders): &(&Wanted<'_>, &Vec<usize>)| {
