@@ -84,3 +84,9 @@
 | [SU4](su4-a-scrubber-that-starts-over.md) | The scrubber never reached the last files of a host that kept restarting. |
 | [E1](e1-steps-in-one-rack-of-three.md) | A pool of three racks confirmed steps in one rack alone. |
 | [E10](e10-one-copy-for-good.md) | A job that was restored on one host kept one copy after others had joined. |
+| [RD1](rd1-a-last-step-on-leaving-hosts.md) | A step was committed on two hosts with a notice, too late to be handed over. |
+| [RD2](rd2-the-leader-stops-with-the-hosts.md) | SIGTERM for the leader ended all hand-overs, though a standby was there. |
+| [RD5](rd5-a-slow-receiver.md) | One staying host with a narrow link made a hand-over lose the job. |
+| [OR7, RD4](or7-rd4-one-copy-beside-storage-hosts.md) | A job kept one copy beside hosts that only store. |
+| [RD7, RD9, RD10, RD11](rd7-rd9-rd10-rd11-the-default-racks.md) | Drains, forks, new leaders and reasons each had their own count of racks. |
+| [Leaving hosts](other-places-that-counted-leaving-hosts.md) | Six more places seemed to count the copies on hosts that leave. |

@@ -58,3 +58,8 @@
 | [OR15](or15-a-new-spot-host-inherits-a-drain.md) | After a change of leader, a new spot host inherited an old drain. |
 | [DB9](db9-hosts-blamed-for-a-frozen-server.md) | A frozen server reported that its hosts were lost. |
 | [E26](e26-one-user-fills-the-disks.md) | One user's finished jobs left no room for another's. |
+| [RD3](rd3-the-end-of-a-drain-discards-steps.md) | `drain --undo` of a second rack's host discarded all unsaved steps. |
+| [SP8](sp8-a-job-that-needs-all-memory.md) | A job that needed the memory of all its hosts failed when one restarted. |
+| [SV7, OR10, OR8, OR9, OR22](sv7-or10-or8-or9-or22-the-hosts-for-copies.md) | Each part had its own idea of the hosts that a job needs for its copies. |
+| [SV9](sv9-waiting-for-room-that-is-there.md) | After a pause, a job waited for disk space that it had. |
+| [SV10](sv10-kept-out-by-its-own-leftovers.md) | The leftovers of a first save kept their job from starting. |

@@ -70,3 +70,7 @@
 | [OR19](or19-a-rack-that-dies-by-degrees.md) | A rack whose hosts died a moment apart took the majority with it. |
 | [OR16](or16-a-forgotten-spot-host.md) | Forgetting a spot host lowered `--expect-hosts`. |
 | [E20](e20-two-stores-and-a-restarted-host.md) | With two stores, a revoked token still worked. |
+| [RD6](rd6-one-stable-host-after-a-drain.md) | No order was confirmed after a drain down to one stable host. |
+| [RD8](rd8-forgetting-a-spot-host-again.md) | A repeated `drain --forget` of a spot host failed under the next leader. |
+| [E9](e9-orders-without-a-majority.md) | A drain was confirmed without a majority. |
+| [E3, E4, E6](e3-e4-e6-what-no-host-can-see.md) | Three faults that come from outside the pool (not fixed). |

@@ -17,3 +17,4 @@
 | [crates-and-names](crates-and-names.md) | Names are the field's own. **Partly gone:** that split into crates, and the coordinator's one lock. |
 | [how-much-code](how-much-code.md) | How lines are counted, and why there came to be more. |
 | [audits](audits.md) | Every audit up to `ab8e1761`, each promise's verdict, and the misses. |
+| [destroying-released-hosts](destroying-released-hosts.md) | A nemesis of its own drains hosts, gives them notice, and spares no copy on those that the pool has released. |
