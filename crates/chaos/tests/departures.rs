@@ -392,7 +392,10 @@ fn a_new_leader_adopts_no_generation_that_writes_to_a_draining_host() {
 /// would carry that state in so many seconds.
 fn on_a_large_state(seconds: u64, script: impl FnOnce(&mut Scripted<'_>, Ailment)) {
     let settings = ["model.expert_width=128", "save.keep_every=0", "save.rollback_share=0", "eval.every=0"];
-    SIMULATOR.run_script(1, &pool(5, 0, 2), &settings, |cluster| {
+    let mut scenario = pool(5, 0, 2);
+    // As on a real link, a socket's buffer takes only a small part of a shard.
+    scenario.weather.window_bytes = 8 << 10;
+    SIMULATOR.run_script(1, &scenario, &settings, |cluster| {
         cluster.answers_while_computing = true;
         keep_for_storage(cluster, &[2, 3, 4]);
         await_steps(cluster, 4);
@@ -417,6 +420,18 @@ fn the_last_save_of_partners_that_leave_costs_them_no_hand_over() {
         is_lost
     });
     assert_eq!(losses.collect::<Vec<_>>(), []);
+}
+
+#[test]
+fn partners_that_leave_hand_their_last_step_over_before_its_commit() {
+    on_a_large_state(2, |cluster, link| {
+        slow_down(cluster, &[0, 1], link);
+        cluster.wait(100);
+        let step = cluster.committed_step();
+        give_notice(cluster, &[0, 1], NOTICE_MS);
+        cluster.poll_until("the step in progress is saved", 1, |it| it.committed_step() > step);
+        assert!(fewest_copies(cluster, "job", &[0, 1]) > 0);
+    });
 }
 
 #[test]

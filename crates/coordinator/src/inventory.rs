@@ -124,6 +124,8 @@ pub(crate) struct Preferences<'a> {
     /// The same content under another job's name, and its holders. They make a link, so nothing travels and no space is taken.
     pub twin: Option<(&'a FileId, &'a [usize])>,
     pub source: Option<usize>,
+    /// Whether no other source is asked when that one is late.
+    pub is_only_source: bool,
     pub targets: &'a [usize],
 }
 
@@ -665,6 +667,7 @@ impl Inventory {
     ) -> bool {
         let mut sources = self.sources(file);
         sources.sort_by_key(|peer| preferences.source.is_none_or(|first| self.hosts[first].peer != *peer));
+        sources.truncate(if preferences.is_only_source { 1 } else { usize::MAX });
         *self.added_bytes.lock().entry(target.peer.id.clone()).or_default() += file.bytes;
         let write = async {
             match content {

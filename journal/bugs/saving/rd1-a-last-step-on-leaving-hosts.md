@@ -7,6 +7,9 @@
 **Fix.** If all holders of some file may have a notice, the commit waits until the hand-over has put the whole step on hosts that stay. Otherwise the step is given up.
 A host sends nothing less urgent beside the last copies of a newest step. If the saved step still has such copies after a quarter of the notice, the generation ends, and no later step is adopted until they are sent.
 
-**Test.** `the_last_save_of_partners_that_leave_costs_them_no_hand_over` in `crates/chaos/tests/departures.rs`. Of its 15 cases, 12 lost the job before the fix.
+**What failed.** The first fix saved none of the simulated cases. A receiver asks a second holder when the first is late, so two narrow links each sent every file. One partner also took all of the newest step. A last copy now has one sender, and partners take turns.
+The first draft of the test had sockets that buffered a whole shard, so a save that was given up still went over the link. They now buffer 8 KiB.
+
+**Test.** `partners_that_leave_hand_their_last_step_over_before_its_commit` and `the_last_save_of_partners_that_leave_costs_them_no_hand_over` in `crates/chaos/tests/departures.rs`. In its draft, 12 of the latter's 15 cases lost the job before the fix.
 
 **Cost.** Such a commit waits for one more copy of the step. Partners whose saved step takes over a quarter of the notice to send lose their unsaved steps, even if they only restart. A notice for a single host costs nothing more.

@@ -153,10 +153,15 @@ impl HandOver {
         self.queues.clear();
         let mut worst_risks = BTreeMap::new();
         for AtRisk { file, risk, age, leavers } in files {
-            for host in leavers {
+            for host in &leavers {
                 worst_risks.entry(host.clone()).or_insert(risk);
                 if risk != Risk::AwaitsRepair {
-                    self.queues.entry(host).or_default().push_back(Parcel { file: file.clone(), risk, age });
+                    self.queues.entry(host.clone()).or_default().push_back(Parcel {
+                        file: file.clone(),
+                        risk,
+                        age,
+                        senders: leavers.clone(),
+                    });
                 }
             }
         }
@@ -174,28 +179,44 @@ impl HandOver {
     /// Each copy gives its number, and whether it has added a holder.
     fn begin_copies<'a>(&mut self, term: &'a Term) -> Vec<impl Future<Output = (usize, bool)> + use<'a>> {
         let mut copies = Vec::new();
-        let Some(inventory) = &self.inventory else { return copies };
-        for Leaver { id, ends_at, .. } in &self.leavers {
-            let queue = self.queues.entry(id.clone()).or_default();
-            for parcel in self.transfers.take_lagging(id, *ends_at, &targets(inventory, 0)) {
-                self.attempts.insert(parcel.file.clone(), Some(inventory.begun_at));
-                queue.push_front(parcel);
-            }
-            while queue.front().is_some_and(|next| self.transfers.may_begin(id, next))
-                && let Some(parcel) = queue.pop_front()
-            {
-                let is_seen =
-                    |ended_at: &Option<Instant>| ended_at.is_some_and(|at| at <= inventory.begun_at);
-                if self.attempts.get(&parcel.file).is_none_or(is_seen) {
-                    self.attempts.insert(parcel.file.clone(), None);
-                    let targets = targets(inventory, parcel.file.bytes);
-                    let ((number, transfer), inventory) =
-                        (self.transfers.begin(id, parcel, &targets), inventory.clone());
-                    copies.push(async move { (number, copy(term, &inventory, transfer).await) });
-                }
-            }
+        let Some(inventory) = self.inventory.clone() else { return copies };
+        self.queue_lagging_copies_again(&inventory);
+        // Partners take their files by turns.
+        let mut senders = VecDeque::from_iter(self.queues.keys().cloned());
+        while let Some(sender) = senders.pop_front() {
+            let Some(parcel) = self.next_parcel(&sender, &inventory) else { continue };
+            let targets = targets(&inventory, parcel.file.bytes);
+            let ((number, transfer), inventory) =
+                (self.transfers.begin(&sender, parcel, &targets), inventory.clone());
+            copies.push(async move { (number, copy(term, &inventory, transfer).await) });
+            senders.push_back(sender);
         }
         copies
+    }
+
+    /// Each goes to the next of its senders.
+    fn queue_lagging_copies_again(&mut self, inventory: &Inventory) {
+        let target_count = targets(inventory, 0).len();
+        for Leaver { id, ends_at, .. } in &self.leavers {
+            for parcel in self.transfers.take_lagging(id, *ends_at, target_count) {
+                self.attempts.insert(parcel.file.clone(), Some(inventory.begun_at));
+                let next = parcel.senders.iter().find(|it| *it > id).unwrap_or(&parcel.senders[0]);
+                self.queues.entry(next.clone()).or_default().push_front(parcel);
+            }
+        }
+    }
+
+    fn next_parcel(&mut self, sender: &HostId, inventory: &Inventory) -> Option<Parcel> {
+        let queue = self.queues.get_mut(sender)?;
+        let is_seen = |ended_at: &Option<Instant>| ended_at.is_some_and(|at| at <= inventory.begun_at);
+        while self.transfers.may_begin(sender, queue.front()?) {
+            let parcel = queue.pop_front()?;
+            if self.attempts.get(&parcel.file).is_none_or(is_seen) {
+                self.attempts.insert(parcel.file.clone(), None);
+                return Some(parcel);
+            }
+        }
+        None
     }
 
     /// Says whether its sender has nothing else of that urgency left, so that a new inventory may show something done.
@@ -218,13 +239,19 @@ fn targets(inventory: &Inventory, bytes: u64) -> Vec<&HostId> {
     stable.filter(|(_, index)| inventory.room_bytes(*index) >= bytes).map(|(host, _)| &host.peer.id).collect()
 }
 
-async fn copy(term: &Term, inventory: &Inventory, Transfer { parcel, sender, target, .. }: Transfer) -> bool {
+async fn copy(
+    term: &Term,
+    inventory: &Inventory,
+    Transfer { parcel, sender, target, follows_a_failure, .. }: Transfer,
+) -> bool {
     let Parcel { file, risk, .. } = &parcel;
     let Ok(_copying) = term.copier.gate(&file.job).try_read_owned() else { return false };
     let index_of = |id: HostId| inventory.hosts.iter().position(|host| host.peer.id == id);
     let (copies, target) =
         (if let Risk::ShortOf(copies) = risk { *copies } else { 1 }, target.and_then(index_of));
-    let preferences = Preferences { twin: None, source: index_of(sender), targets: target.as_slice() };
+    let is_only_source = target.is_some() && !follows_a_failure;
+    let preferences =
+        Preferences { twin: None, source: index_of(sender), is_only_source, targets: target.as_slice() };
     inventory.replicate_with(file, None, copies, preferences).await.len()
         > inventory.lasting_holders(file).len()
 }

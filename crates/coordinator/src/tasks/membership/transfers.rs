@@ -1,9 +1,9 @@
 //! The copies that a hand-over has under way: where each goes, and which are so slow that they are made again. No I/O.
 //!
 //! Invariants:
-//! - A last copy that lags far behind others, or alone takes half of its sender's time, is also sent to another host. Its first
-//!   target gets no more while others are left.
-//! - While a host sends a last copy of a newest step, it sends nothing less urgent.
+//! - A last copy that lags far behind others, or alone takes half of its sender's time, is also sent by another route. No other
+//!   is sent twice, since links that are all narrow would then finish nothing.
+//! - While a last copy of a newest step is under way, none of its holders sends anything less urgent. They may share a link.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,8 +16,9 @@ use crate::tasks::membership::last_copies::{Age, Risk};
 
 const COPIES_AT_ONCE_PER_HOST: usize = 8;
 const LAG_MIN: Duration = Duration::from_secs(1);
-/// A copy lags once it has taken so many times as long as its sender's last to another host suggests.
+/// A copy lags once it has taken so many times as long as one on another route suggests.
 const LAG_FACTOR: f64 = 4.0;
+const LAGS_PER_FILE_MAX: usize = 3;
 
 /// A file that is to be sent.
 #[derive(Clone)]
@@ -25,6 +26,8 @@ pub(super) struct Parcel {
     pub file: FileId,
     pub risk: Risk,
     pub age: Age,
+    /// The hosts that have it and wait for this.
+    pub senders: Vec<HostId>,
 }
 
 /// One copy that is under way.
@@ -34,6 +37,8 @@ pub(super) struct Transfer {
     pub sender: HostId,
     /// Without one, the repairer's rules choose.
     pub target: Option<HostId>,
+    /// Whether a copy of this file has failed before, perhaps through its sender.
+    pub follows_a_failure: bool,
     began_at: Instant,
 }
 
@@ -44,12 +49,18 @@ pub(super) struct Transfers {
     begun: usize,
     /// For each sender, the target, the size and the time of its latest copy of each order of magnitude.
     timings: BTreeMap<HostId, BTreeMap<u32, (HostId, u64, Duration)>>,
-    slow_targets: BTreeSet<HostId>,
+    failed: BTreeSet<FileId>,
+    lags_of_targets: BTreeMap<HostId, usize>,
+    lags_of_files: BTreeMap<FileId, usize>,
 }
 
 impl Transfers {
     fn of(&self, sender: &HostId) -> impl Iterator<Item = &Transfer> {
         self.under_way.values().filter(move |it| it.sender == *sender)
+    }
+
+    fn awaited_by(&self, host: &HostId) -> impl Iterator<Item = &Transfer> {
+        self.under_way.values().filter(move |it| it.parcel.senders.contains(host))
     }
 
     pub fn is_idle(&self, sender: &HostId) -> bool {
@@ -60,17 +71,20 @@ impl Transfers {
         let goes_first = |Parcel { risk, age, .. }: &Parcel| {
             risk.is_of_a_last_copy() && *age < Age::Older && (*risk, *age) < (next.risk, next.age)
         };
-        self.of(sender).count() < COPIES_AT_ONCE_PER_HOST && !self.of(sender).any(|it| goes_first(&it.parcel))
+        self.of(sender).count() < COPIES_AT_ONCE_PER_HOST
+            && !self.awaited_by(sender).any(|it| goes_first(&it.parcel))
     }
 
-    /// A last copy goes to whichever of the `targets` has the least on its way, and among equals by turns.
+    /// A last copy goes to whichever of the `targets` has lagged least and has the least on its way, and among equals by turns.
     pub fn begin(&mut self, sender: &HostId, parcel: Parcel, targets: &[&HostId]) -> (usize, Transfer) {
         self.begun += 1;
         let load = |id: &HostId| self.under_way.values().filter(|it| it.target.as_ref() == Some(id)).count();
         let in_turn = targets.iter().cycle().skip(self.begun % targets.len().max(1)).take(targets.len());
-        let target = in_turn.min_by_key(|id| (self.slow_targets.contains(**id), load(id)));
+        let target = in_turn.min_by_key(|id| (self.lags_of_targets.get(**id), load(id)));
         let target = target.filter(|_| parcel.risk.is_of_a_last_copy()).map(|&id| id.clone());
-        let transfer = Transfer { parcel, sender: sender.clone(), target, began_at: Instant::now() };
+        let follows_a_failure = self.failed.contains(&parcel.file);
+        let transfer =
+            Transfer { parcel, sender: sender.clone(), target, follows_a_failure, began_at: Instant::now() };
         self.under_way.insert(self.begun, transfer.clone());
         (self.begun, transfer)
     }
@@ -78,7 +92,9 @@ impl Transfers {
     /// `None` if that copy has lagged.
     pub fn end(&mut self, number: usize, has_worked: bool) -> Option<Transfer> {
         let transfer = self.under_way.remove(&number)?;
-        if let Some(target) = transfer.target.clone().filter(|_| has_worked) {
+        if !has_worked {
+            self.failed.insert(transfer.parcel.file.clone());
+        } else if let Some(target) = transfer.target.clone() {
             let (bytes, timings) =
                 (transfer.parcel.file.bytes.max(1), self.timings.entry(transfer.sender.clone()).or_default());
             timings.insert(bytes.ilog2(), (target, bytes, transfer.began_at.elapsed()));
@@ -86,24 +102,31 @@ impl Transfers {
         Some(transfer)
     }
 
-    /// Stops counting on the copies of `sender` that lag, if one of the other `targets` may do better before it `ends_at`.
-    pub fn take_lagging(&mut self, sender: &HostId, ends_at: Instant, targets: &[&HostId]) -> Vec<Parcel> {
+    /// Stops counting on the copies of `sender` that lag, if another route may do better before it `ends_at`.
+    pub fn take_lagging(&mut self, sender: &HostId, ends_at: Instant, target_count: usize) -> Vec<Parcel> {
         let lags = |Transfer { parcel, target, began_at, .. }: &Transfer| {
             let (Some(target), time) = (target, began_at.elapsed()) else { return false };
-            let is_far_behind = |(other, bytes, took): &(HostId, u64, Duration)| {
-                let scale = (parcel.file.bytes as f64 / *bytes as f64).max(1.0);
-                other != target && time.as_secs_f64() > LAG_FACTOR * scale * took.as_secs_f64()
+            let is_far_behind = |other: &HostId| {
+                self.timings.get(other).into_iter().flat_map(BTreeMap::values).any(|(to, bytes, took)| {
+                    let scale = (parcel.file.bytes as f64 / *bytes as f64).max(1.0);
+                    (other, to) != (sender, target)
+                        && time.as_secs_f64() > LAG_FACTOR * scale * took.as_secs_f64()
+                })
             };
-            let is_only_one_left = self.of(sender).all(|it| it.target.as_ref() == Some(target));
+            let is_last_target = || self.awaited_by(sender).all(|it| it.target.as_ref() == Some(target));
             time >= LAG_MIN
-                && targets.iter().any(|&id| id != target && !self.slow_targets.contains(id))
-                && (self.timings.get(sender).is_some_and(|it| it.values().any(is_far_behind))
-                    || is_only_one_left && time > ends_at - Instant::now())
+                && target_count * parcel.senders.len() > 1
+                && self.lags_of_files.get(&parcel.file) < Some(&LAGS_PER_FILE_MAX)
+                && (parcel.senders.iter().any(is_far_behind)
+                    || time > ends_at - Instant::now() && is_last_target())
         };
         let own = self.under_way.iter().filter(|(_, it)| it.sender == *sender);
         let numbers = Vec::from_iter(own.filter(|(_, it)| lags(it)).map(|(number, _)| *number));
         let lagging = Vec::from_iter(numbers.iter().filter_map(|number| self.under_way.remove(number)));
-        self.slow_targets.extend(lagging.iter().filter_map(|it| it.target.clone()));
+        for Transfer { parcel, target, .. } in &lagging {
+            *self.lags_of_files.entry(parcel.file.clone()).or_default() += 1;
+            target.iter().for_each(|id| *self.lags_of_targets.entry(id.clone()).or_default() += 1);
+        }
         lagging.into_iter().map(|it| it.parcel).collect()
     }
 }

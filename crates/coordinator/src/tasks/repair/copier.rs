@@ -173,6 +173,7 @@ async fn copy(
             known => known.clone(),
         };
         let preferences = Preferences {
+            is_only_source: false,
             twin: twin.as_ref().map(|(twin, holders)| (*twin, &holders[..])),
             source: route.source,
             targets: &route.targets,
