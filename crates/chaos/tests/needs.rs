@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use trimtab_chaos::nemesis::{Ailment, Disruption, Layout, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::FileId;
-use trimtab_coordinator::JobState;
+use trimtab_coordinator::{JobState, Leader};
 use trimtab_job::placement::footprint;
 
 const LIMIT_MS: u64 = 30_000;
@@ -68,6 +68,19 @@ fn hosts_that_only_store_count_toward_the_copies() {
         assert_saves(cluster, 3, LIMIT_MS);
         cluster.verify("job");
     });
+}
+
+#[test]
+fn only_a_stable_host_is_a_reason_for_a_second_copy() {
+    for spot_hosts in [0, 1] {
+        let mut scenario = pool(2 - spot_hosts, spot_hosts, 1);
+        scenario.layout.copies = 1;
+        SIMULATOR.run_script(0, &scenario, &[], |cluster| {
+            assert_saves(cluster, 3, LIMIT_MS);
+            let due = cluster.ask(LIMIT_MS, async |leader: Leader| Ok(leader.jobs_with_fewer_copies(2)));
+            assert_eq!(due.unwrap().len(), 1 - spot_hosts);
+        });
+    }
 }
 
 #[test]

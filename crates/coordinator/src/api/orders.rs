@@ -17,7 +17,7 @@ use crate::api::view::{JobState, JobView};
 use crate::error::LeaderError;
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::state::Event;
-use crate::state::jobs::suitability::holders;
+use crate::state::jobs::suitability::stable_holders;
 use crate::state::jobs::wind_down::PAUSE_WAIT_MAX;
 use crate::state::register::register_id;
 use crate::tasks::jobs::{records, restore};
@@ -110,10 +110,10 @@ impl Leader {
         self.job(id)
     }
 
-    /// The jobs that keep fewer `copies`, although so many hosts could keep one now.
+    /// The jobs that keep fewer `copies`, although so many stable hosts could keep one now. A spot host would soon be missed.
     pub fn jobs_with_fewer_copies(&self, copies: usize) -> Vec<JobId> {
         let state = self.term.state();
-        if !state.trains || holders(&state).count() < copies {
+        if !state.trains || stable_holders(&state).count() < copies {
             return Vec::new();
         }
         let has_fewer = |it: &Submission| it.job.spec.save.copies < copies && !it.desired_state.is_deleted();

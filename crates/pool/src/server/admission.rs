@@ -198,9 +198,13 @@ fn with_own_steps(job: &Job) -> Job {
     own_steps
 }
 
-/// Gives a job a second copy if two hosts could keep one each, whether or not they train.
+/// Gives a job a second copy if two stable hosts could keep one each, whether or not they train.
 pub(super) fn add_second_copy(leader: &Leader, job: &mut Job) {
-    let holders = leader.hosts().iter().filter(is_lasting).count();
+    let holders = leader
+        .hosts()
+        .iter()
+        .filter(|host| is_lasting(host) && !host.info.as_ref().is_some_and(|it| it.is_spot))
+        .count();
     job.spec.save.copies = job.spec.save.copies.max(holders.min(2));
 }
 

@@ -1,4 +1,4 @@
-//! Gives a job of one copy a second as soon as the pool has a second host.
+//! Gives a job of one copy a second as soon as the pool has a second stable host.
 //!
 //! Only a pool of one host admits or restores a job with one copy, so no such job has chosen that over two.
 
