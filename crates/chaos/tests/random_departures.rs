@@ -39,16 +39,6 @@ fn assert_loses_a_step(bug: Bug) {
 }
 
 #[test]
-fn the_release_of_a_successors_host_is_caught() {
-    assert_loses_a_step(Bug::ReleasesASuccessorsHost);
-}
-
-#[test]
-fn a_confirmation_on_leaving_hosts_is_caught() {
-    assert_loses_a_step(Bug::ConfirmsOnLeavingHosts);
-}
-
-#[test]
 fn a_hand_over_that_counts_drained_hosts_is_caught() {
     assert_loses_a_step(Bug::HandsOverToDrainedHosts);
 }

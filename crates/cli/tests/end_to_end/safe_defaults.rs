@@ -51,14 +51,21 @@ fn neither_a_drain_nor_its_end_is_confirmed_without_a_majority() {
         (workspace.listing("pool"), ["s0", "h0", "h1", "h2"].map(|id| workspace.process("pool", id)));
     stopped.iter().for_each(|process| process.kill());
     let _server = stopped[0].start_by_hand(&workspace);
-    let ask = |method: &str, path: &str| {
+    let ask = |method: &str, header: &str| {
         let words = format!(
-            "-si -m 20 --noproxy * --oauth2-bearer {} -X {method} {}/v1/{path}",
+            "-si -m 20 --noproxy * --oauth2-bearer {} -X {method} {}/v1/hosts/h4/drain",
             pool.token, pool.url
         );
-        String::from_utf8(workspace.command("curl", &words).output().unwrap().stdout).unwrap()
+        String::from_utf8(workspace.command("curl", &words).args(["-H", header]).output().unwrap().stdout)
+            .unwrap()
     };
-    let is_confirmed = |method| ask(method, "hosts/h4/drain").starts_with("HTTP/1.1 200");
+    // The refusal of an order without a sequencer quotes the header to send.
+    let is_confirmed = |method| {
+        ask(method, "Accept: */*")
+            .split('\'')
+            .nth(1)
+            .is_some_and(|header| ask(method, header).starts_with("HTTP/1.1 200"))
+    };
     let has_the_order = |host: &str| {
         let mut files = std::fs::read_dir(workspace.process("pool", host).dir).unwrap().flatten();
         files.any(|file| file.path().extension().is_some_and(|it| it == "drain"))
