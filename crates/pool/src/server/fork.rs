@@ -115,7 +115,7 @@ async fn queue(
         let (leader, earlier) = (leader.clone(), leader.job(&id).ok());
         async move { check_fits(&leader, &job, earlier.as_ref()).map(|()| job) }
     };
-    let job = server.budgets.run(&caller, Work::Admission, sizing).await?;
+    let mut job = server.budgets.run(&caller, Work::Admission, sizing).await?;
     if leader.job(&id).is_err() && job.spec.save.copies > fork.parent.spec.save.copies {
         check_has_hosts_for(&leader, job.spec.save.copies)?;
     }
