@@ -120,8 +120,8 @@ def test_a_file_that_takes_over_30_s_to_send_is_archived(tmp_path, s3_env):
 
 
 @contextlib.contextmanager
-def gateway(endpoint, holds_up, has_conditions=True):
-    """Gives the address of a proxy that answers 504 if it `holds_up` a change, and then does not send it."""
+def gateway(endpoint, holds_up, has_conditions=True, forbids=lambda *request: False):
+    """Gives the address of a proxy that answers 504 if it `holds_up` a change, or 403 if it `forbids` a request."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def relay(self):
@@ -129,7 +129,9 @@ def gateway(endpoint, holds_up, has_conditions=True):
             request = self.command, self.path, body, dict(self.headers)
 
             def send():
-                with contextlib.closing(http.client.HTTPConnection(endpoint.removeprefix("http://"))) as store:
+                with contextlib.closing(
+                    http.client.HTTPConnection(endpoint.removeprefix("http://"))
+                ) as store:
                     store.request(*request)
                     answer = store.getresponse()
                     return answer.status, answer.getheaders(), answer.read()
@@ -137,6 +139,8 @@ def gateway(endpoint, holds_up, has_conditions=True):
             kind = "DELETE" if "?delete" in self.path else self.command
             if not has_conditions and any(name.lower().startswith("if-") for name in self.headers):
                 status, headers, content = 501, [], b""
+            elif forbids(*request):
+                status, headers, content = 403, [], b""
             elif kind in ("PUT", "DELETE") and holds_up(kind, self.path, body, send):
                 status, headers, content = 504, [], b""
             else:
@@ -173,7 +177,9 @@ def test_a_removal_that_arrives_after_its_second_attempt_takes_no_kept_step_of_a
         return run("pause", "a", folder)[0]["saved_step"]
 
     run("data", "prepare", tmp_path / "data", f"--source=code={REPOSITORY / 'crates'}", "--vocab=256")
-    keys = [f"--set={key}" for key in ("steps=1000000", "save.keep_every=0", f"data.path={tmp_path / 'data'}")]
+    keys = [
+        f"--set={key}" for key in ("steps=1000000", "save.keep_every=0", f"data.path={tmp_path / 'data'}")
+    ]
     submit = ["submit", REPOSITORY / "fuzz/seeds/job_file/small.toml", "--id=a", "--no-wait", *keys]
     first, second = (f"--dir={tmp_path / name}" for name in ("first", "second"))
     with gateway(s3_env["AWS_ENDPOINT"], holds_up) as endpoint, contextlib.ExitStack() as pools:
@@ -272,7 +278,9 @@ def test_a_writer_that_is_killed_at_each_write_leaves_a_step_that_can_be_restore
 
     with gateway(s3_env["AWS_ENDPOINT"], holds_up) as endpoint, contextlib.ExitStack() as stack:
         env = s3_env | {"AWS_ENDPOINT": endpoint}
-        submit, first, second = stack.enter_context(two_pools(tmp_path, env, "steps=20000", "save.keep_every=0"))
+        submit, first, second = stack.enter_context(
+            two_pools(tmp_path, env, "steps=20000", "save.keep_every=0")
+        )
         stack.callback(goes_on.set)
         up = ["cluster", "up", first, "--hosts=2"]
         run(*submit, "--no-wait", first)
@@ -311,3 +319,67 @@ def test_a_prefix_that_is_no_archive_is_not_written_to(tmp_path, s3_env):
             with pytest.raises(Exception, match="trimtab archive init s3://bucket/mistyped"):
                 run(command, "a", first, timeout=240)
     assert b"mistyped" not in urllib.request.urlopen(f"{s3_env['AWS_ENDPOINT']}/bucket").read()
+
+
+def archive_a_later_step(folder):
+    earlier = run("resume", "a", folder)[0]["saved_step"]
+    while run("status", "a", folder)[0]["saved_step"] <= earlier + 2:
+        time.sleep(0.05)
+    run("pause", "a", folder)
+    return run("archive", "a", folder, timeout=240)[0]["step"]
+
+
+def assert_a_full_bucket_is_freed(tmp_path, s3_env, room):
+    """`room` gives the free bytes from the sizes of the largest file and of all indices."""
+    keys = {"aws_access_key_id": "test", "aws_secret_access_key": "test", "region_name": "us-east-1"}
+    objects = boto3.resource("s3", endpoint_url=s3_env["AWS_ENDPOINT"], **keys).Bucket("bucket").objects
+
+    def sizes():
+        return {it.key: it.size for it in objects.all()}
+
+    def exceeds_the_quota(kind, path, body, headers):
+        size = len(body) or before.get(f"lab/a/files/{path.rpartition('/')[2]}", 0)
+        return kind == "PUT" and sum(sizes().values()) + size > quota
+
+    job = ["steps=20000", "save.keep_every=0", "save.snapshot_every=1", "model.expert_width=512"]
+    with two_pools(tmp_path, s3_env, *job) as (submit, first, _):
+        run(*submit, "--no-wait", first)
+        for _ in range(2):
+            archive_a_later_step(first)
+    before = sizes()
+    indices = sum(size for key, size in before.items() if "/indices/" in key)
+    quota = sum(before.values()) + room(max(before.values()), indices)
+    [announced] = run("archive", "prune", "s3://bucket/lab", "--dry-run", env=s3_env)[0]["jobs"]
+    with gateway(s3_env["AWS_ENDPOINT"], lambda *change: False, forbids=exceeds_the_quota) as endpoint:
+        with contextlib.suppress(Exception):
+            run("archive", "prune", "s3://bucket/lab", env=s3_env | {"AWS_ENDPOINT": endpoint})
+    assert sum(sizes().values()) <= sum(before.values()) - announced["bytes"]
+
+
+def test_a_prune_makes_room_for_the_copies_of_its_larger_files(tmp_path, s3_env):
+    assert_a_full_bucket_is_freed(tmp_path, s3_env, lambda largest, indices: largest - indices - 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_prune_frees_a_bucket_that_has_no_room_at_all(tmp_path, s3_env):
+    assert_a_full_bucket_is_freed(tmp_path, s3_env, lambda largest, indices: 0)
+
+
+def test_a_restore_ends_although_its_job_is_archived_and_pruned_whenever_it_reads_a_step(tmp_path, s3_env):
+    steps, turn, is_restoring = [], threading.Lock(), threading.Event()
+
+    def overtake(kind, path, body, headers):
+        if is_restoring.is_set() and path.endswith(".shard"):
+            with turn:
+                if f"/a.{steps[-1]:09}" in path and len(steps) < 6:
+                    steps.append(archive_a_later_step(first))
+                    run("archive", "prune", "s3://bucket/lab", env=s3_env)
+
+    with two_pools(tmp_path, s3_env, "steps=20000", "save.keep_every=0") as (submit, first, second):
+        run(*submit, "--no-wait", first)
+        steps.append(archive_a_later_step(first))
+        with gateway(s3_env["AWS_ENDPOINT"], lambda *change: False, forbids=overtake) as endpoint:
+            run("cluster", "down", second)
+            run("cluster", "up", second, "--hosts=2", env=s3_env | {"AWS_ENDPOINT": endpoint})
+            is_restoring.set()
+            assert run("restore", "a", second, timeout=240)[0]["saved_step"] == steps[1]

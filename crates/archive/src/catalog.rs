@@ -9,13 +9,15 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
 
+use crate::findings::Findings;
 use crate::index::{Index, IndexName, check_is_readable};
 use crate::lineage::Lineage;
-use crate::objects::{FILES, INDICES, PENDING, PRUNED, file_in, folder_of};
+use crate::objects::{FILES, INDICES, LEASES, PENDING, PRUNED, file_in, folder_of};
 use crate::{Archive, ArchiveError, legacy};
 
 /// One listing of a job's folder.
@@ -33,6 +35,12 @@ pub(crate) struct Catalog {
     pub unnumbered: BTreeMap<IndexName, Index>,
     /// The latest step of such an index that could not be read.
     pub damaged_unnumbered_step: Option<u64>,
+    /// Whether a server of those releases has announced a change.
+    pub has_removals: bool,
+    /// The [leases](crate::lease) of restores, and when each was renewed.
+    pub leases: BTreeMap<Path, SystemTime>,
+    /// The [findings](crate::findings) of each pool, once they have been read.
+    pub findings: Mutex<BTreeMap<String, Findings>>,
 }
 
 /// An intact index, with the manifest that it names if that is intact too.
@@ -105,6 +113,8 @@ impl Archive {
                         catalog.indices.entry(name).or_default().push(path);
                     }
                 }
+                ([LEASES, _], _) => drop(catalog.leases.insert(path, object.last_modified.into())),
+                ([legacy::REMOVALS, _], _) => catalog.has_removals = true,
                 ([_], _) => legacy::enter(self, path, &mut catalog).await?,
                 _ => {}
             }
@@ -169,7 +179,8 @@ impl Archive {
             let Some(index) = self.index(catalog, name).await? else { continue };
             // Of the indices of one manifest, the last knows best what is lost.
             let is_current = seen.insert(index.manifest.clone());
-            let entry = Entry { name, manifest: self.whole_manifest(&index.manifest).await?, index };
+            let mut entry = Entry { name, manifest: self.whole_manifest(&index.manifest).await?, index };
+            self.add_later_marks(catalog, &mut entry).await?;
             let rank =
                 (entry.manifest.is_some(), is_current, entry.index.lost.is_empty(), entry.kept().count());
             ranked.push((Reverse(rank), entry));
@@ -242,15 +253,24 @@ impl Archive {
         may_replace: fn(&Option<Bytes>) -> bool,
     ) -> Result<(), ArchiveError> {
         for path in name.paths(id) {
-            self.evict(&path).await;
-            let found = self.index_bytes(&path).await?;
-            if found.as_ref() != Some(&content) && may_replace(&found) {
-                self.check_marker().await?;
-                let (objects, content) = (self.objects.clone(), content.clone());
-                self.to_its_end(async move { Ok(objects.put(&path, content.into()).await.map(drop)?) })
-                    .await?;
-            }
+            self.write_unless_intact(path, content.clone(), may_replace).await?;
         }
         Ok(())
+    }
+
+    pub(crate) async fn write_unless_intact(
+        &self,
+        path: Path,
+        content: Bytes,
+        may_replace: fn(&Option<Bytes>) -> bool,
+    ) -> Result<(), ArchiveError> {
+        self.evict(&path).await;
+        let found = self.index_bytes(&path).await?;
+        if found.as_ref() == Some(&content) || !may_replace(&found) {
+            return Ok(());
+        }
+        self.check_marker().await?;
+        let objects = self.objects.clone();
+        self.to_its_end(async move { Ok(objects.put(&path, content.into()).await.map(drop)?) }).await
     }
 }

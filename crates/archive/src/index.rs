@@ -71,32 +71,49 @@ pub(crate) struct Origin {
     submitted_at: f64,
     pool: Option<String>,
     step: u64,
-    /// The step with which the job came to that pool, and its digest.
-    initial_step: Option<(u64, String)>,
+    /// The step with which the job came to that pool.
+    initial_step: Option<FileId>,
 }
 
 impl Origin {
-    fn is_of_pool(&self, later: &Self) -> bool {
-        self.pool.is_none() || self.pool == later.pool
+    /// A restore begins another branch, even in the same pool.
+    pub fn is_on_branch(&self, other: &Self) -> bool {
+        let has_its_pool =
+            self.pool.as_ref().zip(other.pool.as_ref()).is_none_or(|(ours, theirs)| ours == theirs);
+        self.is_of_run(other) && has_its_pool && self.initial_step == other.initial_step
     }
 
-    /// Whether its history may fill the gaps in that of `base`.
-    pub fn shares_history(&self, base: &Self) -> bool {
-        let restored_at = base.initial_step.as_ref().map_or(0, |it| it.0);
-        self.submitted_at == base.submitted_at && (self.is_of_pool(base) || self.step <= restored_at)
+    fn restored_at(&self) -> u64 {
+        self.initial_step.as_ref().map_or(0, |it| it.step)
     }
 
-    /// Whether `later` went on from this very step, whose state has `digest`.
-    pub fn leads_to(&self, digest: blake3::Hash, later: &Self) -> bool {
-        let is_this = |it: &(u64, String)| it.0 == self.step && it.1 == *digest.to_hex();
-        self.submitted_at == later.submitted_at
-            && (self.is_of_pool(later) || later.initial_step.as_ref().is_some_and(is_this))
+    pub fn is_of_run(&self, other: &Self) -> bool {
+        self.submitted_at == other.submitted_at
     }
 
-    /// Whether its pool has only restored the job that `later` is of, and computed nothing.
-    pub fn is_a_copy_from(&self, later: &Self) -> bool {
-        self.submitted_at == later.submitted_at
-            && self.initial_step.as_ref().is_some_and(|it| it.0 == self.step)
+    /// Whether its history may fill the gaps in that of `base`. Where two branches among `all` have computed the step from which
+    /// `base` descends, neither is known to be its own.
+    pub fn shares_history(&self, base: &Self, all: &[Self]) -> bool {
+        if self.is_on_branch(base) {
+            return true;
+        }
+        let mut step = base.restored_at();
+        while self.step <= step {
+            let has_computed_it =
+                |it: &&Self| it.is_of_run(base) && it.restored_at() < step && step <= it.step;
+            let mut sources = all.iter().filter(has_computed_it);
+            let Some(earlier) = sources.clone().map(Self::restored_at).min() else { break };
+            if sources.all(|source| self.is_on_branch(source)) {
+                return true;
+            }
+            step = earlier;
+        }
+        false
+    }
+
+    /// Whether it has gone on beside `base`, as opposed to before it.
+    pub fn is_beside(&self, base: &Self) -> bool {
+        !self.is_on_branch(base) && (!self.is_of_run(base) || self.step > base.restored_at())
     }
 }
 
@@ -106,7 +123,7 @@ impl Index {
             submitted_at: self.submission.submitted_at,
             pool: self.pool.clone(),
             step: self.manifest.step,
-            initial_step: self.submission.initial_step.clone().map(|it| (it.manifest.step, it.digest)),
+            initial_step: self.submission.initial_step.clone().map(|it| it.manifest),
         }
     }
 

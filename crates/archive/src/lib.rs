@@ -2,6 +2,9 @@
 //!
 //! ```text
 //! .trimtab-archive/format-1                  the marker, which a bare mount point lacks
+//! .findings-POOL/HOST.COUNT                  that pool has found that host faulty so often
+//! JOB/claim                                  keeps servers of 14289529 out
+//! JOB/leases/X                               asks prunes to leave the job alone while it is restored
 //! JOB/files/NAME                             shards, manifests and history, under the names that they have on the hosts
 //! JOB/indices/STEP.SERIAL.LINEAGE.HASH.json  an index: a submission, the manifest of that step, and the pool that wrote it
 //! JOB/indices/STEP.SERIAL.LINEAGE.HASH.copy  the same bytes again
@@ -9,24 +12,29 @@
 //! ```
 //!
 //! Invariants:
-//! - Every name holds the hash of its content. A server only adds objects, or gives a damaged one its content again. So
+//! - The name of a file or an index holds its hash. A server only adds those, or gives a damaged one its content again. So
 //!   writers need no lock and no conditional write, and one may be stopped for any time, or killed, before any request.
 //! - An index is written after every file that it leads to. It lists what the pool had lost of the history and of earlier steps.
 //! - Steps are stored whole. A manifest may name a gradient log, but the archive has the whole forms in its place.
 //! - Nothing read back is believed unless it matches the hash in its name.
-//! - Only [`Archive::init`] makes the marker, and nothing else is written without it. Only [`Archive::prune`] deletes.
+//! - Only [`Archive::init`] makes the marker, and nothing else is written without it. Only [`Archive::prune`] deletes
+//!   files and indices.
 
 mod catalog;
 mod check;
+mod findings;
 mod folder;
 mod history;
 mod index;
+mod lease;
 mod legacy;
 mod lineage;
 mod marker;
 mod objects;
 mod plan;
 mod prune;
+#[cfg(test)]
+mod random_histories;
 mod restore;
 mod turn;
 mod update;

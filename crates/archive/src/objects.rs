@@ -18,6 +18,7 @@ use crate::{ArchiveError, Turn, folder, if_intact, legacy};
 
 pub(crate) const FILES: &str = "files";
 pub(crate) const INDICES: &str = "indices";
+pub(crate) const LEASES: &str = "leases";
 pub(crate) const PRUNED: &str = "pruned";
 /// Ends the name of an empty object beside a file that is being set aside.
 pub(crate) const PENDING: &str = ".pending";
@@ -103,13 +104,17 @@ impl Archive {
     }
 
     pub(crate) async fn write(&self, file: &FileId, bytes: Bytes) -> Result<(), ArchiveError> {
+        self.write_at(file_path(file), file, bytes).await
+    }
+
+    pub(crate) async fn write_at(&self, path: Path, file: &FileId, bytes: Bytes) -> Result<(), ArchiveError> {
         // A folder may be unmounted in the middle of an update.
         if self.folder.is_some() {
             self.check_marker().await?;
         }
         let (archive, file) = (self.clone(), file.clone());
         self.to_its_end(async move {
-            let put = async { Ok(archive.unhurried.put(&file_path(&file), bytes.into()).await.map(drop)?) };
+            let put = async { Ok(archive.unhurried.put(&path, bytes.into()).await.map(drop)?) };
             archive.transfer(&file, put).await
         })
         .await
@@ -164,10 +169,10 @@ impl Archive {
         Ok(folders.iter().filter_map(|folder| folder.filename()?.parse().ok()).collect())
     }
 
-    pub(crate) async fn close_job(&self, id: &JobId) {
+    /// Keeps other accounts out of one of the archive's folders.
+    pub(crate) async fn close(&self, part: Path) {
         if let Some(root) = self.folder.clone() {
-            let job = folder_of(id);
-            let closing = tokio::task::spawn_blocking(move || folder::close_job(&root, job.as_ref()));
+            let closing = tokio::task::spawn_blocking(move || folder::close_job(&root, part.as_ref()));
             let _ = self.to_its_end(closing.map(|_| Ok(()))).await;
         }
     }
@@ -179,7 +184,11 @@ pub(crate) fn folder_of(id: &JobId) -> Path {
 }
 
 pub(crate) fn file_path(file: &FileId) -> Path {
-    folder_of(&file.job).join(FILES).join(PathPart::parse(&file.to_string()).expect("a file's name is plain"))
+    path_in(FILES, file)
+}
+
+pub(crate) fn path_in(part: &str, file: &FileId) -> Path {
+    folder_of(&file.job).join(part).join(PathPart::parse(&file.to_string()).expect("a file's name is plain"))
 }
 
 /// The file that `object` is named after, if it has that file's length.

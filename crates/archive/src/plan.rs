@@ -4,6 +4,7 @@
 //! - The state and the history come from one index, the *base*, so the restored hash chain is true.
 //! - Other indices add their marks, the steps that only they keep, and the history that the base has lost.
 //! - A step of another index is added only if the base's record of that step has its digest.
+//! - If another branch has other weights at a step that the plan has, only the user chooses between them.
 //! - Unless it is asked to salvage, a plan never falls back from a damaged index or manifest to an earlier step.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,18 +12,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use futures::FutureExt;
 use serde_json::Value;
-use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::drop_log::StepDrops;
 use trimtab_checkpoint::saved::fork::{Names, Share, inherit};
 use trimtab_checkpoint::saved::history::{CHAIN_START, extend_chain, join};
+use trimtab_checkpoint::saved::pieces::{self, Earlier};
 use trimtab_checkpoint::saved::{Manifest, Segment};
 use trimtab_coordinator::{LeaderError, Submission};
 
 use crate::catalog::{Catalog, Entry};
-use crate::history::{self, Earlier};
 use crate::index::{Index, IndexName, is_state};
 use crate::lineage::Lineage;
-use crate::{Archive, ArchiveError, Restore};
+use crate::{Archive, ArchiveError, Restore, history};
 
 /// A job to import, still under the names that its files have in the archive.
 pub(crate) struct Plan {
@@ -35,6 +36,8 @@ pub(crate) struct Plan {
     pub made: BTreeMap<FileId, File>,
     /// For the job's log.
     pub warnings: Vec<String>,
+    /// The newest index of its own branch and an index that contradicts it, unless the user has named one.
+    rivals: Option<[IndexName; 2]>,
 }
 
 /// The index that a restore begins from, with its manifest.
@@ -45,6 +48,10 @@ type Base = (Index, Manifest);
 struct Others {
     kept: BTreeMap<u64, BTreeSet<FileId>>,
     history: Earlier,
+    /// The newest index on the base's branch.
+    own: Option<IndexName>,
+    /// By step, the digests that other branches have, each with its index.
+    digests: BTreeMap<u64, Vec<(blake3::Hash, IndexName)>>,
     /// What could not be read, and may have kept steps or marks of its own.
     damaged: Vec<String>,
 }
@@ -101,8 +108,8 @@ impl Archive {
                 base
             }
         };
-        let mut plan = Plan { catalog, index, manifest, made: BTreeMap::new(), warnings };
-        let others = plan.read_others(self, lineage).boxed().await?;
+        let mut plan = Plan { catalog, index, manifest, made: BTreeMap::new(), warnings, rivals: None };
+        let others = plan.read_others(self, lineage, asked.step).boxed().await?;
         for damage in &others.damaged {
             if !salvages && asked.submission.is_none() {
                 return Err(ArchiveError::conflict(format!(
@@ -116,6 +123,10 @@ impl Archive {
         plan.fill_history(self, &others.history, asked.skips_damaged).boxed().await?;
         if let Some(step) = asked.step.filter(|&step| step != plan.manifest.step) {
             plan.go_back(self, step, asked.skips_damaged).boxed().await?;
+        }
+        if asked.index.is_none() {
+            plan.rivals =
+                others.own.zip(plan.find_rival(self, others.digests).boxed().await?).map(Into::into);
         }
         plan.add_kept_steps(self, others.kept).boxed().await?;
         Ok(plan)
@@ -273,6 +284,36 @@ fn choose_job(
 }
 
 impl Plan {
+    pub fn check_has_no_rival(&self) -> Result<(), ArchiveError> {
+        let Some([own, other]) = self.rivals else { return Ok(()) };
+        Err(ArchiveError::conflict(format!(
+            "two runs of job {} have computed different weights; choose one, with --index {own}.json or --index {other}.json",
+            self.index.manifest.job
+        )))
+    }
+
+    /// The newest of these indices whose digest of a step is not the plan's.
+    async fn find_rival(
+        &self,
+        archive: &Archive,
+        mut digests: BTreeMap<u64, Vec<(blake3::Hash, IndexName)>>,
+    ) -> Result<Option<IndexName>, ArchiveError> {
+        // A fork may have cut the chunks of its first step anew, which changes their digest.
+        let forked_at = self.index.submission.job.spec.fork.as_ref().map_or(0, |it| it.step);
+        digests.retain(|&step, _| forked_at < step && step <= self.manifest.step);
+        let (mut walk, mut rival) = (Walk::new(&self.manifest), None);
+        for (step, theirs) in digests {
+            let ours = match step == self.manifest.step {
+                true => Some(self.manifest.digest().to_string()),
+                false => walk.advance_to(step, &self.made, archive).await?,
+            };
+            let others =
+                theirs.iter().filter(|it| ours.as_ref().is_some_and(|ours| **ours != *it.0.to_hex()));
+            rival = rival.max(others.map(|it| it.1).max());
+        }
+        Ok(rival)
+    }
+
     /// Gives `None` for a file that is lost or skipped.
     pub async fn read(
         &self,
@@ -295,13 +336,16 @@ impl Plan {
         &mut self,
         archive: &Archive,
         lineage: Option<Lineage>,
+        wanted: Option<u64>,
     ) -> Result<Others, ArchiveError> {
         let mut others = Others::default();
         let Some(lineage) = lineage else { return Ok(others) };
         let (mut unread, mut whole) = (BTreeSet::from_iter(self.catalog.names(lineage)), BTreeSet::new());
+        let (base, mut origins, mut histories) = (self.index.origin(), Vec::new(), Vec::new());
         for step in self.catalog.steps(lineage) {
             for entry in archive.entries(&self.catalog, lineage, step).await? {
                 unread.remove(&entry.name);
+                origins.push(entry.index.origin());
                 // A later index of the same run in the same pool has all its kept steps, unless it has lost files.
                 let run = (entry.index.pool.clone(), entry.index.submission.submitted_at.to_bits());
                 if entry.manifest.is_none() && !whole.contains(&run) {
@@ -313,28 +357,40 @@ impl Plan {
                 for kept in entry.kept() {
                     others.kept.entry(kept.step).or_default().insert(kept.clone());
                 }
-                if let Some(manifest) =
-                    entry.manifest.filter(|_| entry.index.origin().shares_history(&self.index.origin()))
-                {
-                    let pieces = history::pieces(&manifest).into_iter();
-                    pieces.filter(|it| self.catalog.has(&it.file)).for_each(|it| others.history.add(it));
+                let Some(manifest) = entry.manifest else { continue };
+                if !entry.index.origin().is_beside(&base) {
+                    others.own.get_or_insert(entry.name);
+                    let mut pieces = pieces::pieces(&manifest);
+                    pieces.retain(|it| self.catalog.has(&it.file));
+                    histories.push((entry.index.origin(), pieces));
+                } else {
+                    let theirs = match manifest.earlier().find(|it| Some(it.step) == wanted).cloned() {
+                        Some(name) => archive.whole_manifest(&name).await?,
+                        None => None,
+                    };
+                    let theirs = theirs.unwrap_or(manifest);
+                    others.digests.entry(theirs.step).or_default().push((theirs.digest(), entry.name));
                 }
             }
         }
+        histories.retain(|(origin, _)| origin.shares_history(&base, &origins));
+        histories.into_iter().flat_map(|(_, pieces)| pieces).for_each(|it| others.history.add(it));
         others.damaged.extend(unread.iter().map(|name| format!("the index {name}")));
         Ok(others)
     }
 
     /// An earlier manifest names files that were merged before they could be archived. They are cut from the merged ones.
     async fn recover_history(&mut self, archive: &Archive) -> Result<(), ArchiveError> {
-        let pieces = history::pieces(&self.manifest);
+        let pieces = pieces::pieces(&self.manifest);
         let mut absent = Vec::from_iter(pieces.iter().filter(|it| !self.catalog.has(&it.file)));
         for later in self.catalog.readable_files() {
             if later.step > self.manifest.step
                 && absent.iter().any(|it| it.file.kind == later.kind)
                 && let Some(merged) = archive.read_unless_lost(later).await?
             {
-                for file in history::cut_out(&merged, &absent, &pieces).await {
+                let unsealed =
+                    history::entries(later, merged.bytes().clone(), later.kind == Kind::Records).await;
+                for file in pieces::cut_out(&merged, unsealed.ok(), &absent, &pieces) {
                     absent.retain(|it| it.file != *file.id());
                     self.index.lost.remove(file.id());
                     self.made.insert(file.id().clone(), file);
@@ -351,7 +407,7 @@ impl Plan {
         skips_damaged: bool,
     ) -> Result<(), ArchiveError> {
         let mut pieces = Vec::new();
-        for piece in history::pieces(&self.manifest) {
+        for piece in pieces::pieces(&self.manifest) {
             let inside = earlier.inside(&piece);
             let may_be_replaced = skips_damaged && inside.iter().any(|it| it.file != piece.file);
             if !(self.index.lost.contains(&piece.file)
@@ -364,7 +420,7 @@ impl Plan {
             for part in inside {
                 readable.extend(archive.read_unless_lost(&part.file).await?.map(|_| part));
             }
-            for (part, is_a_gap) in history::fill(&piece, &readable) {
+            for (part, is_a_gap) in pieces::fill(&piece, &readable) {
                 match is_a_gap {
                     true => self.index.lost.insert(part.file.clone()),
                     false => self.index.lost.remove(&part.file),
@@ -372,7 +428,7 @@ impl Plan {
                 pieces.push(part);
             }
         }
-        history::set_pieces(&mut self.manifest, pieces);
+        pieces::set_pieces(&mut self.manifest, pieces);
         Ok(())
     }
 
@@ -444,7 +500,7 @@ impl Plan {
         let mut walk = Walk::new(&self.manifest);
         for (step, names) in offered {
             let mut added = None;
-            if let Some(digest) = walk.advance_to(step, self, archive).await? {
+            if let Some(digest) = walk.advance_to(step, &self.made, archive).await? {
                 for name in &names {
                     let theirs =
                         self.whole_step(archive, name).await?.filter(|it| digest == *it.digest().to_hex());
@@ -470,7 +526,20 @@ impl Plan {
     }
 }
 
-/// Reads a plan's history once, from its first step, to learn what its own manifest of a step would have said.
+impl Archive {
+    /// Whether the history of `later` can be read up to the step `earlier`, and is that step's own.
+    pub(crate) async fn has_history_of(
+        &self,
+        later: &Manifest,
+        earlier: &Manifest,
+    ) -> Result<bool, ArchiveError> {
+        let mut walk = Walk::new(later);
+        walk.advance_to(earlier.step, &BTreeMap::new(), self).await?;
+        Ok((walk.step, walk.chain) == (earlier.step, earlier.chain))
+    }
+}
+
+/// Reads a history once, from its first step, to learn what its own manifest of a step would have said.
 struct Walk {
     /// Of the records and of the drops: the segments to come, and the rest of the current one.
     lists: [(std::vec::IntoIter<Segment>, std::vec::IntoIter<Bytes>); 2],
@@ -491,7 +560,7 @@ impl Walk {
     async fn advance_to(
         &mut self,
         step: u64,
-        plan: &Plan,
+        made: &BTreeMap<FileId, File>,
         archive: &Archive,
     ) -> Result<Option<String>, ArchiveError> {
         let mut record = Bytes::new();
@@ -499,7 +568,10 @@ impl Walk {
             for (segments, entries) in &mut self.lists {
                 if entries.as_slice().is_empty()
                     && let Some(Segment { file, index, .. }) = segments.next()
-                    && let Some(read) = plan.read(archive, &file, true).await?
+                    && let Some(read) = match made.get(&file) {
+                        Some(made) => Some(made.clone()),
+                        None => archive.read_unless_lost(&file).boxed().await?,
+                    }
                 {
                     *entries =
                         history::entries(&file, read.bytes().clone(), index.is_some()).await?.into_iter();

@@ -4,12 +4,13 @@
 //! - An index goes only if those that stay give its kept steps, its last step if its job had ended, its history and its marks,
 //!   and only once all of their files have been read back intact. It gives way only to indices that rank before it, so two
 //!   prunes never remove each other's reasons.
-//! - Equal weights never make one run stand for another. The last index of a run stays, unless another went on from it.
+//! - Equal weights never make one run stand for another. The last index of a branch stays, unless another has its history.
 //! - Indices go before their files, so a prune can be killed at any point.
 //! - A file is first set aside, where readers find it and writers do not. It is deleted only if no index leads to it after that.
 //!   A writer looks for its files after it has written its index, so either it sees that a file has left and copies it again, or
 //!   the prune sees its index and puts the file back.
 //! - On S3 a file is set aside by a copy and a deletion. No other prune clears the copy while that deletion may yet be sent.
+//! - That copy takes room. So the smallest files go first, and what has been set aside is deleted as soon as a copy fails.
 //! - A file that no index has led to may be part of a copy in progress, so it stays for a day.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,14 +23,17 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::saved::Manifest;
+use trimtab_checkpoint::saved::pieces::pieces;
 use trimtab_coordinator::{DesiredState, Marks};
 use utoipa::ToSchema;
 
 use crate::catalog::{Catalog, Entry};
 use crate::check::ReadRate;
 use crate::index::{IndexName, Origin};
+use crate::lease::LEASE_LASTS;
 use crate::objects::{FILES, INDICES, PENDING, PRUNED, file_path, folder_of};
-use crate::{Archive, ArchiveError, folder, history, if_intact};
+use crate::{Archive, ArchiveError, folder, if_intact, legacy};
 
 const LEFTOVERS_STAY: Duration = Duration::from_secs(24 * 3600);
 /// Far less than that, since another prune's clock may differ.
@@ -42,6 +46,9 @@ pub struct Pruned {
     pub dry_run: bool,
     /// The jobs that had something to remove, or that could not be pruned.
     pub jobs: Vec<PrunedJob>,
+    /// The size of the superseded files that stay for now, since a restore or a copy that is under way may need them.
+    #[serde(default)]
+    pub spared_bytes: u64,
 }
 
 /// What a prune has removed of one job, or would remove.
@@ -95,9 +102,11 @@ impl Archive {
 
     pub(crate) async fn prune_at(&self, now: SystemTime, dry_run: bool) -> Result<Pruned, ArchiveError> {
         self.check_marker().await?;
-        let mut jobs = Vec::new();
+        let (mut jobs, mut spared_bytes) = (Vec::new(), 0);
         for id in self.jobs().await? {
-            let outcome = Pruner { archive: self, id: &id, now, states: BTreeMap::new() }.run(dry_run).await;
+            let outcome = Pruner { archive: self, id: &id, now, states: BTreeMap::new() }
+                .run(dry_run, &mut spared_bytes)
+                .await;
             let job = outcome.unwrap_or_else(|error| PrunedJob {
                 problem: Some(error.to_string()),
                 ..PrunedJob::default()
@@ -106,7 +115,7 @@ impl Archive {
                 jobs.push(PrunedJob { id: id.to_string(), ..job });
             }
         }
-        Ok(Pruned { dry_run, jobs })
+        Ok(Pruned { dry_run, jobs, spared_bytes })
     }
 
     async fn remove(&self, path: &Path) -> Result<(), ArchiveError> {
@@ -142,7 +151,7 @@ impl Archive {
 }
 
 impl Pruner<'_> {
-    async fn run(mut self, dry_run: bool) -> Result<PrunedJob, ArchiveError> {
+    async fn run(mut self, dry_run: bool, spared_bytes: &mut u64) -> Result<PrunedJob, ArchiveError> {
         let catalog = self.archive.catalog(self.id).await?;
         let (staying, going) = self.sort_indices(&catalog).await?;
         // Files of a later step than any index has may be all that is left of it.
@@ -151,9 +160,17 @@ impl Pruner<'_> {
             let is_a_leftover = Some(file.step) <= last_step && self.is_old(**written);
             !staying.files.contains(file) && (going.files.contains(file) || is_a_leftover)
         };
-        let spent = Vec::from_iter(catalog.files.iter().filter(is_spent).map(|(file, _)| file));
+        let mut spent = Vec::from_iter(catalog.files.iter().filter(is_spent).map(|(file, _)| file));
+        spent.sort_by_key(|file| file.bytes);
+        let has_ended =
+            |renewed: &SystemTime| self.now.duration_since(*renewed).is_ok_and(|age| age > LEASE_LASTS);
+        if !catalog.leases.values().all(has_ended) {
+            *spared_bytes += spent.iter().map(|it| it.bytes).sum::<u64>();
+            return Ok(PrunedJob::default());
+        }
         let (mut set_aside, unfinished) =
             (self.left_by_other_prunes(&catalog), self.unfinished_files().await);
+        set_aside.extend(spent_spares(&catalog, &staying, &going));
         let unneeded = set_aside.iter().map(|(file, _)| file).filter(|file| !staying.files.contains(file));
         let sizes = unneeded.chain(spent.iter().copied()).map(|file| file.bytes);
         let sizes = Vec::from_iter(sizes.chain(unfinished.iter().map(|(_, bytes)| *bytes)));
@@ -164,29 +181,74 @@ impl Pruner<'_> {
             bytes: sizes.iter().sum(),
             ..PrunedJob::default()
         };
-        if report != PrunedJob::default() {
+        if report != PrunedJob::default() || !set_aside.is_empty() {
             self.check_intact(&catalog, &staying.files).await?;
         }
+        *spared_bytes += self.spared_bytes(&catalog, &staying, &going);
         if dry_run {
             return Ok(report);
         }
-        for path in Vec::from_iter(going.indices.iter().flat_map(|name| &catalog.indices[name])) {
+        for name in &going.indices {
+            self.remove_index(*name, &catalog.indices[name]).await?;
+        }
+        for path in catalog.leases.keys() {
             self.archive.remove(path).await?;
         }
-        let run = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
-        for file in spent {
-            let now = SystemTime::now();
-            let aside = path_aside(file, now, run);
-            // Otherwise the copy stays for a later prune, by when no request is on its way any more.
-            if self.archive.set_aside(file, &aside, now).await? {
-                set_aside.push((file.clone(), aside));
-            }
-        }
-        self.delete_unless_needed(set_aside, staying).await?;
+        self.delete(spent, set_aside, staying).await?;
         for (path, _) in unfinished {
             tokio::fs::remove_file(path).await?;
         }
         Ok(report)
+    }
+
+    /// A damaged copy goes first, since it would pass for a damaged index if it were left alone.
+    async fn remove_index(&self, name: IndexName, paths: &[Path]) -> Result<(), ArchiveError> {
+        let mut copies = BTreeSet::new();
+        for path in paths {
+            copies.insert((self.archive.index_bytes(path).await?.is_some_and(|it| name.matches(&it)), path));
+        }
+        for (_, path) in copies {
+            self.archive.remove(path).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the `spent` files in their order, and those that are `set_aside` already.
+    async fn delete(
+        &mut self,
+        spent: Vec<&FileId>,
+        mut set_aside: Vec<(FileId, Path)>,
+        mut needed: Reach,
+    ) -> Result<(), ArchiveError> {
+        let mut run = getrandom::u64().map_err(|error| std::io::Error::other(error.to_string()))?;
+        let mut spent = &spent[..];
+        while let [file, rest @ ..] = spent {
+            let now = SystemTime::now();
+            let aside = path_aside(file, now, run);
+            match self.archive.set_aside(file, &aside, now).await {
+                Ok(is_settled) => {
+                    // Otherwise the copy stays for a later prune, by when no request is on its way any more.
+                    set_aside.extend(is_settled.then(|| ((*file).clone(), aside)));
+                    spent = rest;
+                }
+                Err(error) if set_aside.is_empty() => return Err(error),
+                Err(_) => {
+                    self.delete_unless_needed(std::mem::take(&mut set_aside), &mut needed).await?;
+                    // What the failed attempt has left must stay, for the same reason.
+                    run = run.wrapping_add(1);
+                }
+            }
+        }
+        self.delete_unless_needed(set_aside, &mut needed).await
+    }
+
+    /// The size of what an interrupted prune or copy has left, and is too recent to go.
+    fn spared_bytes(&self, catalog: &Catalog, staying: &Reach, going: &Reach) -> u64 {
+        let is_spared = |(file, written): &(&FileId, &SystemTime)| {
+            let has_no_index = !staying.files.contains(file) && !going.files.contains(file);
+            has_no_index && Some(&file.step) <= staying.steps.last() && !self.is_old(**written)
+        };
+        catalog.files.iter().filter(is_spared).map(|(file, _)| file.bytes).sum()
     }
 
     /// Gives what stays and what goes.
@@ -201,14 +263,13 @@ impl Pruner<'_> {
                     let is_whole = |name: &&FileId| {
                         !self.states[*name].shards.iter().any(|it| entry.index.lost.contains(it))
                     };
-                    let lasting = lasting_steps(&entry)
-                        .filter(is_whole)
-                        .map(|name| (name.step, self.states[name].digest));
-                    let is_needed = given.add(
-                        &entry,
-                        self.states[&entry.index.manifest].digest.into(),
-                        lasting.collect(),
+                    let lasting = BTreeSet::from_iter(
+                        lasting_steps(&entry)
+                            .filter(is_whole)
+                            .map(|name| (name.step, self.states[name].digest)),
                     );
+                    let ends_a_branch = given.ends_a_branch(self.archive, &entry).await?;
+                    let is_needed = given.add(&entry, ends_a_branch, lasting);
                     self.extend(if is_needed { &mut staying } else { &mut going }, &entry, catalog);
                 }
             }
@@ -274,7 +335,7 @@ impl Pruner<'_> {
     async fn delete_unless_needed(
         &mut self,
         set_aside: Vec<(FileId, Path)>,
-        mut needed: Reach,
+        needed: &mut Reach,
     ) -> Result<(), ArchiveError> {
         if set_aside.is_empty() {
             return Ok(());
@@ -284,7 +345,7 @@ impl Pruner<'_> {
             if !needed.indices.contains(name) {
                 for entry in archive.entries(&catalog, name.lineage, name.step).await? {
                     self.read_states(&entry).await?;
-                    self.extend(&mut needed, &entry, &catalog);
+                    self.extend(needed, &entry, &catalog);
                 }
             }
             if !needed.indices.contains(name) {
@@ -340,6 +401,16 @@ impl Pruner<'_> {
     }
 }
 
+/// The [spares](legacy) of the files that go, and the others too once they protect from nothing.
+fn spent_spares(catalog: &Catalog, staying: &Reach, going: &Reach) -> Vec<(FileId, Path)> {
+    let is_spent = |file: &&FileId| {
+        let is_safe = catalog.files.contains_key(file) && !catalog.may_be_swept();
+        catalog.has_spare(file)
+            && if staying.files.contains(file) { is_safe } else { going.files.contains(file) }
+    };
+    catalog.set_aside.keys().filter(is_spent).map(|file| (file.clone(), legacy::spare_path(file))).collect()
+}
+
 /// Its folder's name has the time, since a file that is renamed keeps its own.
 fn path_aside(file: &FileId, now: SystemTime, run: u64) -> Path {
     let seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
@@ -367,23 +438,40 @@ struct Given {
     steps: BTreeMap<u64, BTreeSet<(u64, [u8; 32])>>,
     /// For each index, the history that it lacks, with the first step of each file.
     gaps: Vec<(Origin, Vec<(u64, FileId)>)>,
-    /// Those indices, and the ones that they went on from.
-    continued: Vec<Origin>,
+    /// The last index of each branch.
+    branches: Vec<Origin>,
+    /// Those of them that no other branch has gone on from.
+    ends: Vec<(Origin, Manifest)>,
     marks: Marks,
 }
 
 impl Given {
+    /// Whether no index that stays has gone on from `entry`. Between branches, only the hash chain shows that.
+    async fn ends_a_branch(&mut self, archive: &Archive, entry: &Entry) -> Result<bool, ArchiveError> {
+        let (origin, manifest) = (entry.index.origin(), entry.manifest.as_ref().expect("its state was read"));
+        if self.branches.iter().any(|last| origin.is_on_branch(last)) {
+            return Ok(false);
+        }
+        self.branches.push(entry.index.origin());
+        for (end, later) in &self.ends {
+            if end.is_of_run(&origin) && archive.has_history_of(later, manifest).await? {
+                return Ok(false);
+            }
+        }
+        self.ends.push((origin, manifest.clone()));
+        Ok(true)
+    }
+
     /// Returns whether `entry` gives more. No earlier call may have been for an earlier step.
-    fn add(&mut self, entry: &Entry, digest: blake3::Hash, lasting: BTreeSet<(u64, [u8; 32])>) -> bool {
+    fn add(&mut self, entry: &Entry, ends_a_branch: bool, lasting: BTreeSet<(u64, [u8; 32])>) -> bool {
         let (index, origin) = (&entry.index, entry.index.origin());
-        let is_continued = self.continued.iter().rev().any(|later| origin.leads_to(digest, later));
-        let ends_a_branch = !is_continued && !self.continued.iter().any(|later| origin.is_a_copy_from(later));
         let has_some_of = |(first_step, file): &(u64, FileId)| {
             *first_step <= index.manifest.step && !index.lost.contains(file)
         };
         let fills_a_gap = self.gaps.iter().any(|(base, gaps)| {
-            let mut sources = self.gaps.iter().filter(|(other, _)| other.shares_history(base));
-            origin.shares_history(base)
+            let mut sources =
+                self.gaps.iter().filter(|(other, _)| other.shares_history(base, &self.branches));
+            origin.shares_history(base, &self.branches)
                 && gaps.iter().any(has_some_of)
                 && sources.all(|(_, gaps)| gaps.iter().any(has_some_of))
         });
@@ -392,12 +480,11 @@ impl Given {
         let steps = self.steps.entry(index.submission.submitted_at.to_bits()).or_default();
         let gives_more = ends_a_branch || fills_a_gap || self.marks != marks || !lasting.is_subset(steps);
         if gives_more {
-            let pieces = entry.manifest.iter().flat_map(history::pieces);
+            let pieces = entry.manifest.iter().flat_map(pieces);
             let gaps = pieces.filter(|piece| index.lost.contains(&piece.file));
             self.gaps.push((index.origin(), gaps.map(|piece| (piece.first_step(), piece.file)).collect()));
             steps.extend(lasting);
         }
-        self.continued.extend((gives_more || is_continued).then_some(origin));
         gives_more
     }
 }

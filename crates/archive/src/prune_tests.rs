@@ -155,3 +155,37 @@ async fn a_writer_does_not_bring_back_the_index_that_a_prune_is_removing() {
     archive.add_index(&listed, Lineage::default(), &index).await.unwrap();
     assert!(archive.index_bytes(&removed).await.unwrap().is_none());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_is_not_pruned_while_a_restore_has_a_lease() {
+    for is_given_back in [false, true] {
+        let scene = Scene::new(Archive::on("memory", InMemory::new())).await;
+        let [frozen, later] = ["first", "later"].map(|pool| scene.frozen_shard(pool));
+        scene.add(&[&frozen, &scene.manifest(4, &frozen, &[])], &[]).await;
+        let mut lease = Some(scene.archive.lease(&scene.id).await);
+        scene.add(&[&later, &scene.manifest(7, &later, &[])], &[]).await;
+        assert!(scene.archive.prune(false).await.unwrap().spared_bytes > 0 && scene.has(&frozen).await);
+        lease.take_if(|_| is_given_back);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        scene.prune((!is_given_back).into()).await;
+        assert!(!scene.has(&frozen).await);
+        assert!(scene.archive.catalog(&scene.id).await.unwrap().leases.is_empty());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_prune_does_not_leave_a_damaged_copy_of_an_index_alone() {
+    for damaged in 0..2 {
+        let slow = ThrottleConfig { wait_delete_per_call: 2 * WEEK, ..ThrottleConfig::default() };
+        let scene = Scene::new(Archive::on("memory", ThrottledStore::new(InMemory::new(), slow))).await;
+        let frozen = scene.frozen_shard("first");
+        for step in [4, 7] {
+            scene.add(&[&frozen, &scene.manifest(step, &frozen, &[])], &[]).await;
+        }
+        let (_, copies) = scene.archive.catalog(&scene.id).await.unwrap().indices.pop_first().unwrap();
+        scene.archive.objects.put(&copies[damaged], "damaged".into()).await.unwrap();
+        assert!(tokio::time::timeout(3 * WEEK, scene.prune(0)).await.is_err());
+        scene.prune(0).await;
+        assert_eq!(scene.archive.catalog(&scene.id).await.unwrap().indices.len(), 1);
+    }
+}

@@ -1,7 +1,7 @@
 //! Imports the job that a [plan](crate::plan) describes into a pool, under its old id or a new one.
 //!
 //! The job may be archived again and pruned meanwhile, which removes files of the step that is being read. The restore then goes
-//! on with the newer step.
+//! on with the newer step, under a [lease](crate::lease).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission
 use trimtab_job::Job;
 
 use crate::index::check_is_readable;
+use crate::lease::Lease;
 use crate::lineage::{has_job_file, is_same_job};
 use crate::plan::Plan;
 use crate::{Archive, ArchiveError, Archiver, FILES_AT_ONCE};
@@ -52,9 +53,10 @@ impl Archiver {
             return archive.restore_again(leader, asked).boxed().await;
         }
         let mut plan = archive.plan(asked, skips_damaged).boxed().await?;
+        plan.check_has_no_rival()?;
         let _reservation = leader.reserve_id(id, plan.manifest.step).await?;
         let _importing = leader.begin_import(id, plan.manifest.step).await?;
-        let imported = &Mutex::default();
+        let (imported, mut lease) = (&Mutex::default(), None);
         loop {
             let mut submission = as_restored(plan.index.submission.clone());
             submission.marks = submission.marks.up_to(plan.manifest.step);
@@ -80,7 +82,7 @@ impl Archiver {
             };
             let outcome = importer.copy_job().boxed().await;
             if !outcome.as_ref().is_ok_and(|(.., lost)| lost.is_empty())
-                && let Some(next) = archive.plan_after_pruning(asked, &plan).boxed().await?
+                && let Some(next) = archive.plan_after_pruning(asked, &plan, &mut lease).boxed().await?
             {
                 plan = next;
                 leader.note_import(id, plan.manifest.step).await?;
@@ -101,12 +103,21 @@ impl Archiver {
 
 impl Archive {
     /// Another plan, if an index that `plan` knew has been removed since.
-    async fn plan_after_pruning(&self, asked: &Restore, plan: &Plan) -> Result<Option<Plan>, ArchiveError> {
+    async fn plan_after_pruning(
+        &self,
+        asked: &Restore,
+        plan: &Plan,
+        lease: &mut Option<Lease>,
+    ) -> Result<Option<Plan>, ArchiveError> {
         let indices = self.catalog(&asked.archived).await?.indices;
         if plan.catalog.indices.keys().all(|name| indices.contains_key(name)) {
             return Ok(None);
         }
+        if lease.is_none() {
+            *lease = Some(self.lease(&asked.archived).await);
+        }
         let next = self.plan(asked, asked.skips_damaged).await?;
+        next.check_has_no_rival()?;
         // It never goes back, since the files that have been imported would prove a later step.
         Ok(Some(next).filter(|next| next.manifest.step >= plan.manifest.step))
     }
@@ -123,6 +134,9 @@ impl Archive {
         let is_it = |job: &JobView| has_job_file(job, &plan.index.submission) && begins_as_asked(job);
         if let Some(job) = leader.job(id).ok().filter(is_it) {
             self.put_back(leader, &job, &plan, asked.skips_damaged).await?;
+            if asked.index.is_none() && job.saved_step < plan.manifest.step && is_as_restored(&job, &plan) {
+                return Ok(leader.status(id)?);
+            }
             if job.saved_step >= plan.manifest.step
                 && is_same_job(leader, &job, &plan.index.submission, &plan.manifest).await? != Some(false)
             {
@@ -154,7 +168,7 @@ impl Archive {
         let missing = loop {
             let missing = leader.missing_files(&job.id).await?;
             let mut has_progressed = false;
-            for file in &missing.files {
+            for file in Vec::from_iter(missing.files.iter().chain(&missing.replaceable)) {
                 let Some(source) = by_content.get(&content(file)).filter(|_| tried.insert(file.clone()))
                 else {
                     continue;
@@ -202,6 +216,12 @@ impl Archive {
         ))
         .into())
     }
+}
+
+/// Whether a restore of the run in `plan` has added `job`, which has saved no step since.
+fn is_as_restored(JobView { submission, saved_step, .. }: &JobView, plan: &Plan) -> bool {
+    submission.submitted_at == plan.index.submission.submitted_at
+        && submission.initial_step.as_ref().is_some_and(|it| it.manifest.step == *saved_step)
 }
 
 /// The first submission of a restored job. Whoever can write to the archive can call any code trusted, and so can the

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -22,8 +23,9 @@ use crate::catalog::Catalog;
 use crate::check::ReadRate;
 use crate::index::{Index, is_state};
 use crate::lineage::Lineage;
+use crate::objects::{file_path, folder_of};
 use crate::turn::{Turn, Turns};
-use crate::{Archive, ArchiveError, FILES_AT_ONCE, if_intact};
+use crate::{Archive, ArchiveError, FILES_AT_ONCE, if_intact, legacy};
 
 const DELETION_POLL: Duration = Duration::from_secs(1);
 const CONFIRMATION_ATTEMPTS: usize = 3;
@@ -149,12 +151,13 @@ impl Archiver {
         let archive = &self.archive;
         archive.check_marker().await?;
         let (job, saved) = (leader.job(id)?, leader.open(id, None).await?);
-        archive.close_job(id).await;
+        archive.close(folder_of(id)).await;
         let mut catalog = archive.catalog(id).await?;
         let mut lineage = archive.lineage_of(leader, &job, &catalog).boxed().await?;
         let (named, mut copied) = (self.files_of(&saved, &catalog).await?, Copied::default());
         let is_due = |file: &FileId| !catalog.files.contains_key(file) || damaged.contains(file);
-        if self.copy_files(&saved, &named, is_due, &mut copied).await? {
+        legacy::claim(archive, id).await?;
+        if self.copy_files(&saved, &named, is_due, file_path, &mut copied).await? {
             // Copying may have taken hours, in which another pool may have taken the id.
             catalog = archive.catalog(id).await?;
             lineage = archive.lineage_of(leader, &job, &catalog).boxed().await?;
@@ -162,6 +165,7 @@ impl Archiver {
 
         let (pool, manifest) = (Some(self.pool_id.to_string()), saved.manifest_id().clone());
         let submission = self.submission_to_archive(job.submission, &saved, &catalog, lineage).await?;
+        self.publish_findings(&leader.findings()).await?;
         let marks = leader.marks(id).await?;
         let submission = Submission { marks: marks.clone(), ..submission };
         let index = Index { submission, pool, manifest, lost: copied.lost.clone() };
@@ -172,7 +176,11 @@ impl Archiver {
             catalog = archive.catalog(id).await?;
             archive.check_marker().await?;
             let is_gone = |file: &FileId| !catalog.files.contains_key(file) && !lost.contains(file);
-            if !self.copy_files(&saved, &named, is_gone, &mut copied).await?
+            if catalog.needs_spares(&index.manifest) {
+                let lacks_a_spare = |file: &FileId| !catalog.has_spare(file) && !lost.contains(file);
+                self.copy_files(&saved, &named, lacks_a_spare, legacy::spare_path, &mut copied).await?;
+            }
+            if !self.copy_files(&saved, &named, is_gone, file_path, &mut copied).await?
                 && catalog.indices.contains_key(&name)
             {
                 self.written.lock().insert(
@@ -202,14 +210,16 @@ impl Archiver {
         saved: &SavedStep,
         named: &Files,
         is_due: impl Fn(&FileId) -> bool,
+        place: fn(&FileId) -> Path,
         copied: &mut Copied,
     ) -> Result<bool, ArchiveError> {
         let (manifests, others): (Vec<_>, Vec<_>) =
             named.keys().filter(|file| is_due(file)).partition(|file| file.kind == Kind::Manifest);
         // A restore that has no index to go by begins from a manifest, so those come after their files too.
         for files in [&others, &manifests] {
-            let copies =
-                Vec::from_iter(files.iter().map(|file| self.copy_out(saved, file, &named[*file]).boxed()));
+            let copies = Vec::from_iter(
+                files.iter().map(|file| self.copy_out(saved, file, &named[*file], place(file)).boxed()),
+            );
             let at_once = files_at_once(FILES_AT_ONCE, files.iter().map(|file| file.bytes));
             let outcomes: Vec<_> = stream::iter(copies).buffer_unordered(at_once).try_collect().await?;
             for (file, is_copied) in outcomes {
@@ -229,6 +239,7 @@ impl Archiver {
         saved: &SavedStep,
         file: &FileId,
         to_replay: &Option<Source>,
+        path: Path,
     ) -> Result<(FileId, bool), ArchiveError> {
         let read = match to_replay {
             Some(source) => saved.read(source, file.step).await,
@@ -243,7 +254,7 @@ impl Archiver {
             }
             read => read?,
         };
-        self.archive.write(file, bytes).await?;
+        self.archive.write_at(path, file, bytes).await?;
         Ok((file.clone(), true))
     }
 

@@ -33,8 +33,29 @@ impl Archiver {
         tokio::join!(
             self.keep_updating(&role, &findings),
             self.keep_checking(&role, &findings),
-            self.keep_deleting(&role)
+            self.keep_deleting(&role),
+            self.keep_publishing(&role)
         );
+    }
+
+    /// The pool may have no job left whose update would do so.
+    async fn keep_publishing(&self, role: &watch::Receiver<Role>) {
+        let mut published = BTreeMap::new();
+        loop {
+            tokio::time::sleep(PASS_EVERY).await;
+            let Role::Leading(leader) = role.borrow().clone() else { continue };
+            let faulty_hosts = leader.findings();
+            if faulty_hosts == published {
+                continue;
+            }
+            match self.publish_findings(&faulty_hosts).await {
+                Ok(()) => published = faulty_hosts,
+                Err(error) => {
+                    tracing::warn!("the archive does not know yet which hosts were faulty: {error}");
+                    tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
+                }
+            }
+        }
     }
 
     async fn keep_deleting(&self, role: &watch::Receiver<Role>) {

@@ -49,7 +49,7 @@ pub use config::CoordinatorConfig;
 pub use error::LeaderError;
 pub use marks::{Marks, SuspectSteps};
 pub use policy::{Claim, Grant, Offer, Policy};
-pub use record::{CachedFile, DesiredState, Recovery, StopMarker, Submission};
+pub use record::{CachedFile, DesiredState, Recovery, Saved, StopMarker, Submission};
 pub use scheduler::fair_share::{FairShare, hosts_wanted};
 pub use server::{Role, serve};
 pub use state::Copies;

@@ -5,7 +5,7 @@
 //! - A mark follows the steps: to a fork, into the archive and to another pool. Nothing removes it.
 //! - A finding counts only against hosts of the pool that made it, whatever other pools call theirs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,11 @@ impl Marks {
     /// Adds the marks of another copy of the job.
     pub fn merge(&mut self, other: &Self) {
         self.inherit(other.inherited.clone());
+    }
+
+    /// Adds the marks that follow from the `findings` of the pool that saved `manifest`.
+    pub fn add_findings(&mut self, manifest: &Manifest, findings: &BTreeMap<HostId, u32>) {
+        self.inherit(self.suspects(manifest, |host| findings.get(host).copied().unwrap_or(0)));
     }
 
     /// For a job that comes to another pool with `step` as its saved step. Its hosts stay behind.

@@ -192,9 +192,12 @@ impl Submission {
     }
 }
 
+/// A saved step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Saved {
+    /// The name of its manifest.
     pub manifest: FileId,
+    /// That of its state.
     pub digest: String,
 }
 

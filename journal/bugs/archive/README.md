@@ -55,3 +55,15 @@
 | [AR15, AR18, AR19](ar15-ar18-ar19-work-beside-a-prune.md) | A prune made restores and later prunes fail. |
 | [E8](e8-an-archive-below-a-bare-mount-point.md) | A new cluster made its archive below a bare mount point. |
 | [SU15](su15-a-mark-for-another-pools-host.md) | A job from an earlier release's archive was marked for another pool's host. |
+| [E5](e5-an-earlier-server-sweeps-a-job.md) | A server of `14289529` deleted a job that a later pool had archived. |
+| [AR5](ar5-a-prune-in-a-full-bucket.md) | A prune could not free a full bucket, and the next found nothing to prune. |
+| [AR12, E32](ar12-e32-prunes-starve-a-restore.md) | Prunes kept a restore from finishing. |
+| [E18](e18-a-finding-after-a-deletion.md) | A job that was deleted before a finding came back without its mark. |
+| [TL12, TL13](tl12-tl13-a-moved-pool.md) | The archive took a moved pool for another. |
+| [TL1](tl1-a-lost-layout-drops-the-archive.md) | A pool that had lost its layout deleted jobs without archiving them. |
+| [RC1](rc1-a-fork-without-the-newest-manifest.md) | A kept step was not forked whole once the newest manifest was lost. |
+| [AR11](ar11-verify-skips-whole-forms.md) | `verify` did not read the whole forms of a step. |
+| [SU6](su6-a-lost-gradient-log-is-not-put-back.md) | `restore` did not put back a step whose gradient log was lost. |
+| [SU14](su14-a-repeated-restore.md) | A repeated restore was refused once a later step was archived. |
+| [AR20, OP6](ar20-op6-branches-with-different-weights.md) | A restore chose silently between branches with different weights. |
+| [AR21](ar21-a-killed-prune-leaves-a-damaged-index.md) | A killed prune could leave only the damaged copy of an index. |

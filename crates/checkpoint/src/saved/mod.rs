@@ -10,6 +10,7 @@ mod gradient_log;
 pub mod history;
 mod legacy;
 mod manifest;
+pub mod pieces;
 mod shards;
 
 pub use copies::{Site, Spread, copysets, count_copies, repair_targets, scattered_copysets};

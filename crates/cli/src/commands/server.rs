@@ -60,6 +60,11 @@ pub struct Args {
     // again. See journal/decisions/archive/append-only-archive.md.
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]
     archive: Option<String>,
+    /// The id that this pool had before its secret first changed, by which the archive knows it
+    // Without it the archive takes the pool for a new one, which shares neither hosts nor history with the old. There is no
+    // gain to measure. A local cluster gives it by itself. See journal/bugs/archive/tl12-tl13-a-moved-pool.md.
+    #[arg(long, value_name = "ID", hide_short_help = true)]
+    archive_id: Option<String>,
     /// Required: how many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store
     #[arg(long, value_name = "N", env = "TRIMTAB_EXPECT_HOSTS")]
     expect_hosts: Option<NonZeroUsize>,
@@ -145,7 +150,16 @@ async fn serve(args: Args) -> Outcome {
     let (role, roles) = watch::channel(Role::default());
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
-    let api = ApiConfig { listen, tls, secret, admin_token, data_roots, archive: args.archive, store };
+    let api = ApiConfig {
+        listen,
+        tls,
+        secret,
+        admin_token,
+        data_roots,
+        archive: args.archive,
+        archive_id: args.archive_id,
+        store,
+    };
     let (mut terminate, last_role) = (signal(SignalKind::terminate())?, roles.clone());
     let stop = async {
         terminate.recv().await;

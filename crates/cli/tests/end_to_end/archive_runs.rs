@@ -2,9 +2,13 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::Manifest;
 
 use crate::archive::{archived_file, assert_refused, files, flip_a_bit, has_index, indices, pause_after};
-use crate::support::{Workspace, wait_until};
+use crate::support::{Workspace, digests, wait_until};
 
 const UP: &str = "cluster up --dir pool --hosts 2 --archive archive";
 const OTHER: &str = "cluster up --dir other --hosts 2 --archive archive";
@@ -196,11 +200,16 @@ fn a_prune_spares_the_index_that_fills_a_gap_although_another_pool_has_its_step(
     for command in ["restore done", "archive done", "cluster down"] {
         workspace.run(&format!("{command} --dir other"));
     }
+    assert_a_gap_is_filled(&workspace, first, &records);
+}
+
+/// The job `done` in `pool` was archived at the step `first`, with these `records`.
+fn assert_a_gap_is_filled(workspace: &Workspace, first: u64, records: &[serde_json::Value]) {
     // The records are merged into others, which are lost before they are archived.
     workspace.run("cluster up --dir pool --hosts 2 --no-archive");
-    pause_after(&workspace, "done", first.next_multiple_of(256));
+    pause_after(workspace, "done", first.next_multiple_of(256));
     workspace.run("cluster down --dir pool");
-    let on_hosts = files(&workspace, "pool/hosts").into_iter();
+    let on_hosts = files(workspace, "pool/hosts").into_iter();
     on_hosts
         .filter(|it| it.extension().is_some_and(|it| it == "records"))
         .for_each(|it| fs::remove_file(it).unwrap());
@@ -209,4 +218,126 @@ fn a_prune_spares_the_index_that_fills_a_gap_although_another_pool_has_its_step(
     workspace.run("archive prune archive");
     workspace.ask("restore done --id again");
     assert_eq!(workspace.run(&format!("steps again --to {first} --dir pool")), records);
+}
+
+#[test]
+fn a_pool_that_has_lost_its_layout_still_archives_a_job_before_it_deletes_it() {
+    for lost in ["cluster.json", "control/identity.json"] {
+        let workspace = Workspace::new();
+        workspace.run(UP);
+        let records = workspace.run("submit job.toml --id done --dir pool");
+        workspace.run("cluster down --dir pool");
+        fs::remove_dir_all(workspace.path("archive")).unwrap();
+        workspace.run("archive init archive");
+        for file in ["control/layout.json", lost] {
+            fs::remove_file(workspace.path("pool").join(file)).unwrap();
+        }
+        workspace.ask("delete done");
+        workspace.run(OTHER);
+        assert_eq!(workspace.run("restore done --dir other")[0]["digest"], records[11]["digest"]);
+    }
+}
+
+#[test]
+fn history_that_was_archived_before_a_pool_was_moved_fills_a_later_gap() {
+    let workspace = Workspace::new();
+    workspace.run(OTHER);
+    workspace.run(&format!("{LONG} --dir other"));
+    wait_until("a step", || workspace.run("status done --dir other")[0]["saved_step"] != 0);
+    let first = workspace.run("pause done --dir other")[0]["saved_step"].as_u64().unwrap();
+    workspace.run("archive done --dir other");
+    let records = workspace.run("steps done --dir other");
+    workspace.run("cluster down --dir other");
+    fs::rename(workspace.path("other"), workspace.path("pool")).unwrap();
+    assert_a_gap_is_filled(&workspace, first, &records);
+}
+
+#[test]
+fn a_restore_may_be_repeated_after_a_later_step_was_archived() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.ask(LONG);
+    let first = pause_after(&workspace, "done", 2);
+    workspace.ask("archive done");
+    workspace.run(OTHER);
+    workspace.run("restore done --dir other");
+    let later = pause_after(&workspace, "done", first);
+    workspace.ask("archive done");
+    assert_eq!(workspace.run("restore done --dir other")[0]["saved_step"], first);
+    assert_refused(&workspace, &format!("restore done --step {later} --dir other"), "has been used");
+}
+
+#[test]
+fn a_step_that_has_lost_its_gradient_log_is_put_back_whole() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.ask(&format!("{LONG} --set save.snapshot_every=8"));
+    let step = pause_after(&workspace, "done", 3);
+    workspace.ask("archive done");
+    workspace.run("cluster down --dir pool");
+    let is_state = |it: &PathBuf| {
+        FileId::parse(&it.file_name().unwrap().to_string_lossy()).is_some_and(|it| it.kind.is_state())
+    };
+    files(&workspace, "pool/hosts").into_iter().filter(is_state).for_each(|it| fs::remove_file(it).unwrap());
+    workspace.run(UP);
+    assert_eq!(workspace.ask("restore done")["saved_step"], step);
+    pause_after(&workspace, "done", step);
+    let (_run, solo) = workspace.start("run job.toml --dir solo --hosts 1 --set steps=100000");
+    let records = workspace.run(&format!("steps done --to {} --dir pool", step + 1));
+    assert_eq!(digests(&records), digests(&Vec::from_iter(solo.take(step as usize + 1))));
+}
+
+#[test]
+fn a_job_outlasts_the_sweep_of_a_server_of_14289529() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    workspace.ask(&format!("{LONG} --set save.keep_every=0"));
+    let first = pause_after(&workspace, "done", 2);
+    workspace.ask("archive done");
+    // Such a server replaces a claim whose checksum is wrong, and stays out if it is another job's.
+    let claim = fs::read_to_string(workspace.path("archive/done/claim")).unwrap();
+    let (line, checksum) = claim.split_once('\n').unwrap();
+    assert_eq!(checksum, format!("{}\n", blake3::hash(line.as_bytes())));
+    // It reads no claim where it has an index, and there it may remove any file.
+    let index = workspace.path(&format!("archive/done/{first:09}.json"));
+    fs::copy(indices(&workspace, "done").pop().unwrap(), &index).unwrap();
+    let last = pause_after(&workspace, "done", first + 2);
+    workspace.ask("cancel done");
+    workspace.ask("delete done");
+    fs::rename(workspace.path("archive/done/files"), workspace.path("swept")).unwrap();
+    assert_eq!(workspace.ask("restore done --id again")["saved_step"], last);
+    crate::archive::assert_sound(&workspace, "again");
+
+    fs::rename(workspace.path("swept"), workspace.path("archive/done/files")).unwrap();
+    for _ in 0..2 {
+        workspace.run("archive prune archive");
+    }
+    assert!(!index.exists() && files(&workspace, "archive/done/spares").is_empty());
+    workspace.ask("restore done --id pruned");
+}
+
+#[test]
+fn verify_reads_the_whole_forms_of_a_paused_step() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.ask(&format!("{LONG} --set save.snapshot_every=8"));
+    let step = pause_after(&workspace, "done", 3);
+    let read_manifest = |path: PathBuf| {
+        let name = FileId::parse(path.file_name()?.to_str()?)
+            .filter(|it| (it.kind, it.step) == (Kind::Manifest, step))?;
+        Some((Manifest::from_file(&File::checked(&name, fs::read(path).ok()?.into())?).ok()?, name))
+    };
+    let (manifest, name) = files(&workspace, "pool/hosts").into_iter().find_map(read_manifest).unwrap();
+    let whole = manifest.whole_forms(&name).remove(0).file.to_string();
+    let copies = ["h0", "h1"].map(|host| workspace.path(&format!("pool/hosts/{host}/{whole}")));
+    // A host's own rereading may find the damage first, and then it is mended.
+    let problems = crate::support::wait_for("a verify of damaged copies", || {
+        wait_until("both copies", || copies.iter().all(|it| it.exists()));
+        let intact = fs::read(&copies[0]).unwrap();
+        flip_a_bit(&copies[0]);
+        let problems =
+            workspace.try_run("verify done --dir pool --json").records()[0]["problems"].to_string();
+        (problems.contains(&whole) || fs::read(&copies[0]).is_ok_and(|now| now != intact)).then_some(problems)
+    });
+    assert!(problems.contains(&whole), "{problems}");
 }

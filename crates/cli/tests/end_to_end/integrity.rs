@@ -374,6 +374,34 @@ fn a_job_whose_index_names_no_pool_is_not_marked_for_a_host_of_the_pool_that_res
     assert_eq!(workspace.ask("status moved")["suspect"], json!([]), "a sound job is marked");
 }
 
+#[test]
+fn a_job_that_was_deleted_before_a_finding_is_marked_wherever_it_is_restored() {
+    let workspace = Workspace::new();
+    start_next_pool(&workspace);
+    workspace.run(&format!("{LONG_JOB} moved"));
+    let_a_sound_host_join(&workspace, "moved");
+    for command in ["cancel moved", "drain faulty --forget", "delete moved", "cluster down"] {
+        workspace.ask(command);
+    }
+    // Each move gives the pool a new secret.
+    fs::rename(workspace.path("pool"), workspace.path("elsewhere")).unwrap();
+    workspace.run("queue --dir elsewhere");
+    workspace.run("cluster down --dir elsewhere");
+    fs::rename(workspace.path("elsewhere"), workspace.path("pool")).unwrap();
+    fs::remove_dir_all(workspace.path(FAULTY)).unwrap();
+    workspace.run("cluster up --dir pool --hosts 3");
+    workspace.ask("restore moved --id before");
+    workspace.run(&format!("{LONG_JOB} other"));
+    catch_a_faulty_host_in(&workspace, "other");
+    assert_eq!(workspace.ask("status before")["suspect"][0]["host"], FAULTY);
+    wait_until("the finding to be archived", || {
+        crate::archive::files(&workspace, "archive").iter().any(|it| it.ends_with("faulty.1"))
+    });
+    workspace.run("cluster up --dir next --hosts 2 --archive archive");
+    workspace.run("restore moved --dir next");
+    assert_eq!(workspace.run("status moved --dir next")[0]["suspect"][0]["host"], FAULTY);
+}
+
 /// `TRIMTAB_DATA=data/reference cargo test -p trimtab-cli -- --ignored --nocapture on_tide_8`
 #[test]
 #[ignore = "a measurement, which needs the reference corpus and eight cores"]

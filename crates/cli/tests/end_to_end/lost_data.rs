@@ -481,3 +481,27 @@ fn a_restored_job_that_loses_its_submission_comes_back_as_this_pool_admitted_it(
     let after = workspace.ask("status dear");
     ["digest", "job_file"].iter().for_each(|key| assert_eq!(after[key], before[key]));
 }
+
+#[test]
+fn a_kept_step_is_forked_with_all_its_history_although_the_newest_manifest_is_lost() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2";
+    workspace.run(up);
+    let keys = "--set save.keep_every=1 --set balance.capacity_factor=0.8 --set balance.overflow=drop";
+    let records = workspace.run(&format!("submit job.toml --id parent --dir pool {keys}"));
+    workspace.run("cluster down --dir pool");
+    for path in crate::archive::files(&workspace, "pool/hosts") {
+        let name = path.file_name().unwrap().to_string_lossy();
+        if name.starts_with("parent.000000012") && name.ends_with(".manifest") {
+            fs::remove_file(&path).unwrap();
+        }
+    }
+    workspace.run(up);
+    // The last step has merged the records of steps 9 and 10 into its own.
+    for step in [9, 10] {
+        let forked = workspace.run(&format!("fork parent --step {step} --id f{step} --dir pool"));
+        assert_eq!(forked.last().unwrap()["digest"], records[11]["digest"]);
+        assert_eq!(workspace.run(&format!("steps f{step} --to {step} --dir pool")), records[..step]);
+        crate::archive::assert_sound(&workspace, &format!("f{step}"));
+    }
+}

@@ -135,10 +135,11 @@ impl Fork {
     pub async fn finish(self, user: &str, job: Job) -> Result<JobView, LeaderError> {
         assert_eq!(job.spec.fork.as_ref(), Some(&self.point));
         let Self { leader, id, point, step, skips_damaged, requests, .. } = self;
-        let Some(saved) = step else {
+        let Some(mut saved) = step else {
             check_present(&leader, &id, &point).await?;
             return leader.submit(&id, user, job).await;
         };
+        Box::pin(saved.recover_history()).await;
         if !skips_damaged {
             check_history_can_be_cut(&saved).await?;
         }

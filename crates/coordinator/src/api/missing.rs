@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind};
+use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind, Source};
 
 use crate::api::leader::{Leader, no_such_job};
 use crate::error::LeaderError;
@@ -20,6 +20,8 @@ const REMOVAL_POLL: Duration = Duration::from_millis(200);
 pub struct Missing {
     /// The files of which no present host has a good copy. What a missing manifest names is not among them.
     pub files: Vec<FileId>,
+    /// Likewise, the files of a gradient log and the snapshots that it begins from. Whole forms can take their place.
+    pub replaceable: Vec<FileId>,
     /// Whether every host of the pool has answered.
     pub are_lost: bool,
     _pin: Pin,
@@ -34,41 +36,57 @@ impl Leader {
             (entry.record.saved.clone(), entry.pin())
         };
         let inventory = self.term.inventory(Some(id)).await;
-        let (mut files, mut named) = (Vec::new(), BTreeSet::new());
+        let (mut files, mut named, mut steps) = (Vec::new(), BTreeSet::new(), Vec::new());
         if let Some(saved) = saved {
             match read_manifest(&inventory, &saved.manifest).await {
                 Err(_) => files.push(saved.manifest),
                 Ok(newest) => {
-                    named.extend(newest.files().cloned());
+                    named.extend(newest.history_files().cloned());
                     for earlier in Vec::from_iter(newest.earlier()) {
                         match read_manifest(&inventory, earlier).await {
                             Err(_) => files.push(earlier.clone()),
-                            Ok(manifest) => named.extend(manifest.shard_files().cloned()),
+                            Ok(manifest) => steps.push((earlier.clone(), manifest)),
                         }
                     }
+                    steps.push((saved.manifest, newest));
                 }
             }
         }
-        let checks = Vec::from_iter(named.into_iter().map(|file| self.if_missing(&inventory, file)));
-        files.extend(
-            stream::iter(checks)
-                .buffer_unordered(CHECKS_AT_ONCE)
-                .collect::<Vec<_>>()
-                .await
-                .into_iter()
-                .flatten(),
-        );
+        files.extend(self.missing_of(&inventory, named).await);
+        let shards = steps.iter().flat_map(|(_, manifest)| manifest.shard_files()).cloned().collect();
+        let lost = self.missing_of(&inventory, shards).await;
+        // An archive has no gradient log, so a step that has lost part of one needs its whole forms.
+        let mut shards = BTreeSet::new();
+        for (name, manifest) in steps.into_iter().filter(|it| it.1.shard_files().any(|it| lost.contains(it)))
+        {
+            let mut logged = inventory.chunk_sources(&manifest);
+            logged.retain(|source| !source.log.is_empty());
+            let is_broken = |source: &Source| source.extents().any(|extent| lost.contains(&extent.file));
+            let forms = manifest.whole_forms(&name).into_iter().zip(logged).filter(|it| is_broken(&it.1));
+            shards.extend(forms.map(|(shard, _)| shard.file));
+            let whole = manifest.with_whole_forms(&name, |_| true);
+            files.extend(whole.shard_files().filter(|it| lost.contains(it)).cloned());
+        }
+        files.extend(self.missing_of(&inventory, shards).await);
         files.sort();
         files.dedup();
-        Ok(Missing { files, are_lost: inventory.hosts.len() >= inventory.pool_size, _pin })
+        let replaceable = lost.into_iter().filter(|file| files.binary_search(file).is_err()).collect();
+        Ok(Missing { files, replaceable, are_lost: inventory.hosts.len() >= inventory.pool_size, _pin })
+    }
+
+    async fn missing_of(&self, inventory: &Inventory, files: BTreeSet<FileId>) -> BTreeSet<FileId> {
+        let checks = Vec::from_iter(files.into_iter().map(|file| self.if_missing(inventory, file)));
+        let outcomes: Vec<_> = stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).collect().await;
+        outcomes.into_iter().flatten().collect()
     }
 
     /// A host lists a copy as intact until it has read it. One that the repairer has just moved, or whose host does not
     /// answer, is not known to be bad.
     async fn if_missing(&self, inventory: &Inventory, file: FileId) -> Option<FileId> {
         for host in inventory.holders(&file).intact {
-            match self.term.files.check(&inventory.hosts[host].peer, &file).await {
-                Err(FileError::Refused(_, error)) if !matches!(error, BlobStoreError::Absent) => {}
+            let host = &inventory.hosts[host];
+            match host.gone.run_until_cancelled(self.term.files.check(&host.peer, &file)).await {
+                Some(Err(FileError::Refused(_, error))) if !matches!(error, BlobStoreError::Absent) => {}
                 _ => return None,
             }
         }

@@ -1,5 +1,7 @@
 //! Suspect steps and readmission, as the API sees them. The findings themselves are in the register.
 
+use std::collections::BTreeMap;
+
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::api::leader::Leader;
@@ -40,6 +42,11 @@ impl Leader {
         let mut marks = self.term.state().jobs[id].record.submission.marks.clone();
         marks.inherit(suspects);
         Ok(marks)
+    }
+
+    /// How often each host was found faulty, if it ever was.
+    pub fn findings(&self) -> BTreeMap<HostId, u32> {
+        self.term.state().register.quarantine().counts()
     }
 
     /// Ends a host's quarantine or probation. Repeating the call changes nothing.

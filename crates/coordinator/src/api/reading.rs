@@ -4,7 +4,7 @@
 //! unsaved step nor data that a disk has corrupted can be returned. If that manifest is lost, an earlier step is reached from
 //! its own, which must have the job's fingerprint.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStoreError, File, FileError, FileId, Kind, Source};
 use trimtab_checkpoint::saved::history::{self, Section};
+use trimtab_checkpoint::saved::pieces::{cut_out, pieces};
 use trimtab_checkpoint::saved::{Manifest, Segment, adoptable, saved_up_to};
 use trimtab_history::{FormatError, sealed};
 use trimtab_job::Job;
@@ -45,6 +46,8 @@ pub struct SavedStep {
     /// Of its chunks, once one has been asked for.
     sources: OnceLock<Vec<Source>>,
     flat_cut: OnceLock<Option<FlatCut>>,
+    /// What [`Self::recover_history`] has found.
+    recovered: BTreeMap<FileId, File>,
     pin: Option<Pin>,
 }
 
@@ -90,7 +93,36 @@ impl SavedStep {
 
     /// One whole file of the job.
     pub async fn file(&self, id: &FileId) -> Result<File, LeaderError> {
+        if let Some(file) = self.recovered.get(id) {
+            return Ok(file.clone());
+        }
         self.inventory.fetch(id).await.map_err(|_| self.missing(id, &describe_file(id)))
+    }
+
+    /// Cuts the lost files of its history out of those that have absorbed them, which only a lost manifest names.
+    pub(super) async fn recover_history(&mut self) {
+        let manifest = self.newest.clone().unwrap_or_else(|| self.manifest.clone());
+        let (pieces, inventory) = (pieces(&manifest), self.inventory.clone());
+        let mut absent = Vec::from_iter(pieces.iter().filter(|it| inventory.is_lost(&it.file)));
+        for later in
+            Vec::from_iter(inventory.files(&self.id.job).filter(|it| it.step > manifest.step).cloned())
+        {
+            if absent.iter().any(|it| it.file.kind == later.kind)
+                && let Ok(merged) = inventory.fetch(&later).await
+            {
+                let content = merged.bytes().clone();
+                let unsealed = match later.kind {
+                    Kind::Records => {
+                        self.decode(later.step, || sealed::records(content, 0..usize::MAX)).await.ok()
+                    }
+                    _ => None,
+                };
+                for file in cut_out(&merged, unsealed, &absent, &pieces) {
+                    absent.retain(|it| it.file != *file.id());
+                    self.recovered.insert(file.id().clone(), file);
+                }
+            }
+        }
     }
 
     /// Whether `file` is part of the history, and every host has answered that it has no good copy. A job goes on without it.
@@ -349,8 +381,21 @@ impl Leader {
     }
 
     fn unpinned(&self, (inventory, id, manifest): Opened, submission: Submission) -> SavedStep {
-        let (leader, (newest, encoded_job, sources, flat_cut, pin)) = (self.clone(), Default::default());
-        SavedStep { leader, inventory, submission, id, manifest, newest, encoded_job, sources, flat_cut, pin }
+        let (leader, (newest, encoded_job, sources, flat_cut, recovered, pin)) =
+            (self.clone(), Default::default());
+        SavedStep {
+            leader,
+            inventory,
+            submission,
+            id,
+            manifest,
+            newest,
+            encoded_job,
+            sources,
+            flat_cut,
+            recovered,
+            pin,
+        }
     }
 
     /// Runs `read` on some saved step whose history reaches `step`.

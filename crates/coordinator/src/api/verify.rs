@@ -1,5 +1,6 @@
 //! Checking a job from the disks up, trusting nothing that was remembered.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -10,9 +11,9 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use trimtab_balance::LogRecord;
 use trimtab_checkpoint::JobId;
-use trimtab_checkpoint::files::{BlobStoreError, FileError, FileId, Source};
+use trimtab_checkpoint::files::{BlobStoreError, FileError, FileId, Peer, Source};
 use trimtab_checkpoint::saved::drop_log::StepDrops;
-use trimtab_checkpoint::saved::{Manifest, count_copies, history};
+use trimtab_checkpoint::saved::{count_copies, history};
 use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
@@ -100,6 +101,8 @@ impl Leader {
             }
             Err(why) => found.not_recomputed = Some(why),
         }
+        let mut seen = BTreeSet::new();
+        found.problems.retain(|problem| seen.insert(problem.clone()));
         found.problems.truncate(PROBLEMS_MAX);
         self.term.repair.notify_one();
         Ok(found)
@@ -108,6 +111,15 @@ impl Leader {
 
 fn checks_at_once(saved: &SavedStep) -> usize {
     (2 * saved.inventory.hosts.len()).clamp(*CHECKS_AT_ONCE.start(), *CHECKS_AT_ONCE.end())
+}
+
+/// Each call to a host that has gone silent would take a whole timeout.
+async fn unless_gone<T>(saved: &SavedStep, peer: &Peer, call: impl Future<Output = T>) -> Option<T> {
+    saved.inventory.host(&peer.id)?.gone.run_until_cancelled(call).await
+}
+
+fn lost_meanwhile(peer: &Peer) -> String {
+    format!("host {} was lost before all its copies were checked", peer.id)
 }
 
 async fn check_copies(saved: &SavedStep, found: &mut Verification) {
@@ -122,23 +134,36 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     let history = segments.map(|segment| &segment.file).chain(drop_logs);
     let mut files: Vec<FileId> = newest.shard_files().chain(history).cloned().collect();
     files.push(saved.manifest_id().clone());
+    let mut whole_forms = newest.whole_forms(saved.manifest_id());
     for earlier in newest.retained().cloned().collect::<Vec<_>>() {
-        files.extend(
-            read_manifest(&saved.inventory, &earlier).await.iter().flat_map(Manifest::shard_files).cloned(),
-        );
+        if let Ok(manifest) = read_manifest(&saved.inventory, &earlier).await {
+            files.extend(manifest.shard_files().cloned());
+            whole_forms.extend(manifest.whole_forms(&earlier));
+        }
         files.push(earlier);
     }
-    files.sort();
-    files.dedup();
+    // A step is safe without its whole forms, but those that exist are read in place of its log.
+    let needed = BTreeSet::from_iter(files);
+    let whole_forms =
+        whole_forms.iter().map(|it| &it.file).filter(|it| !saved.inventory.sources(it).is_empty());
+    let files = BTreeSet::from_iter(needed.iter().chain(whole_forms).cloned());
     let check = async |file: &FileId| {
         let (mut intact, mut problems) = (Vec::new(), Vec::new());
         for peer in saved.inventory.sources(file) {
-            match saved.leader.term.files.check(&peer, file).await {
+            let check = saved.leader.term.files.check(&peer, file);
+            let Some(outcome) = unless_gone(saved, &peer, check).await else {
+                problems.push(lost_meanwhile(&peer));
+                continue;
+            };
+            match outcome {
                 Ok(()) => intact.extend(saved.inventory.host(&peer.id).map(|host| host.site())),
                 // The repairer may just have moved it, and otherwise the count shows that it is missing.
                 Err(FileError::Refused(_, BlobStoreError::Absent)) => {}
                 Err(error) => problems.push(format!("{file}: {error}")),
             }
+        }
+        if !needed.contains(file) {
+            return (intact.len(), problems);
         }
         let wanted = saved.job().spec.save.copies;
         let is_only_on_spot = !intact.is_empty() && intact.iter().all(|site| site.is_spot);
@@ -165,7 +190,10 @@ async fn check_logs(saved: &SavedStep, found: &mut Verification) {
         for peer in source.holders() {
             let replay =
                 saved.leader.term.files.replay(peer, &encoded_job, vec![source.only_from(peer)], None);
-            problems.extend(replay.await.err().map(|error| format!("{what}: {error}")));
+            problems.extend(match unless_gone(saved, peer, replay).await {
+                Some(outcome) => outcome.err().map(|error| format!("{what}: {error}")),
+                None => Some(lost_meanwhile(peer)),
+            });
         }
         // Repair may have left its files on different hosts.
         if source.holders().next().is_none() {

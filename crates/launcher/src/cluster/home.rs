@@ -34,6 +34,10 @@ pub struct Home {
     path: Option<PathBuf>,
     /// The ids of every secret that the cluster has had.
     pub pools: BTreeSet<String>,
+    /// The id by which archives know the cluster. A move keeps it, and a copy gets its own.
+    pub archive_id: Option<String>,
+    /// The archive that it had at its last start.
+    archive: Option<String>,
 }
 
 impl Home {
@@ -44,7 +48,15 @@ impl Home {
             let processes = Listing::read(folder).map(|listing| listing.processes).unwrap_or_default();
             let server = processes.iter().find(|process| process.role == Role::Server);
             let path = server.and_then(|server| server.dir.ancestors().nth(2)).map(Path::to_owned);
-            Self { name: String::new(), path, pools: pools_named_in(folder, &folder.hosts()) }
+            Self { path, pools: pools_named_in(folder, &folder.hosts()), ..Self::default() }
+        })
+    }
+
+    /// The archive of a cluster whose layout is lost. Without it, `delete` would free jobs that are not archived.
+    pub(super) fn last_archive(folder: &Folder) -> Option<String> {
+        Self::read(folder).archive.or_else(|| {
+            let server = Listing::read(folder)?.processes.into_iter().find(|it| it.role == Role::Server)?;
+            server.argv.into_iter().skip_while(|word| word != "--archive").nth(1)
         })
     }
 
@@ -123,6 +135,7 @@ impl Home {
         let outside = layout.settings.host_disks.as_ref().map(|root| root.join(&layout.name));
         let disks = outside.unwrap_or_else(|| folder.hosts());
         self.pools.extend(secret(folder).as_ref().map(pool_id));
+        self.archive_id = self.archive_id.or(secret(folder).as_ref().map(pool_id)).filter(|_| !is_copy);
         if self.pools.is_empty() {
             // The name was written by hand, after `control/` was lost.
             self.pools = pools_named_in(folder, &disks);
@@ -149,6 +162,8 @@ impl Home {
             write_private(&folder.token(), format!("tt_admin_{}", Secret::generate().expose()))?;
         }
         self.pools.extend(secret(folder).as_ref().map(pool_id));
+        self.archive_id = self.archive_id.or(secret(folder).as_ref().map(pool_id));
+        self.archive.clone_from(&layout.settings.archive);
         if let Some(inode) = inode_of_control(folder)
             && fs::read_to_string(folder.inode()).ok().as_ref() != Some(&inode)
         {

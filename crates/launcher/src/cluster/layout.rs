@@ -84,7 +84,8 @@ impl Layout {
             })?,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let name = Some(Home::read(folder).name).filter(|name| !name.is_empty());
-                Self { name: name.map_or_else(Self::fresh_name, Ok)?, ..Self::default() }
+                let settings = Settings { archive: Home::last_archive(folder), ..Settings::default() };
+                Self { name: name.map_or_else(Self::fresh_name, Ok)?, settings, ..Self::default() }
             }
             Err(error) => {
                 return Err(Failure::bad_input(format!(

@@ -3,7 +3,6 @@
 //! Each command line is self-contained. Its paths are absolute, it needs no environment variables, and it
 //! names the files that hold secrets instead of the secrets themselves.
 
-use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -13,6 +12,7 @@ use trimtab_metastore::EtcdTls;
 
 use super::certificates;
 use super::folder::Folder;
+use super::home::Home;
 use super::layout::{Layout, Lifetime};
 use super::settings::{Backend, Store};
 
@@ -177,7 +177,7 @@ impl Layout {
         index: usize,
         folder: &Folder,
         machine: &Machine,
-        pools: &BTreeSet<String>,
+        home: &Home,
     ) -> Process {
         let id = role.id(index);
         let (command, disks) = match role {
@@ -189,8 +189,11 @@ impl Layout {
         let mut argv = Argv(vec![machine.program.display().to_string(), command.to_owned()]);
         argv.value("--id", &id).path("--dir", &dir);
         argv.path("--secret-file", &folder.secret()).path("--register", &folder.presences());
-        if pools.len() > 1 {
-            argv.list("--former-pool", pools);
+        if home.pools.len() > 1 {
+            argv.list("--former-pool", &home.pools);
+            if let Some(id) = home.archive_id.as_ref().filter(|_| role == Role::Server) {
+                argv.value("--archive-id", id);
+            }
         }
         match role {
             Role::Host | Role::Spot => self.host_flags(role, index, machine, &mut argv),

@@ -143,9 +143,9 @@ impl Supervisor {
         for part in self.parts.iter_mut().filter(|part| part.state == State::Ended) {
             part.state = due;
         }
-        let pools = Home::read(&self.folder).pools;
+        let home = Home::read(&self.folder);
         for (role, index) in layout.parts() {
-            let process = layout.process(role, index, &self.folder, &self.machine, &pools);
+            let process = layout.process(role, index, &self.folder, &self.machine, &home);
             match self.parts.iter_mut().find(|part| part.process.id == process.id) {
                 // A server that restarts must expect the hosts that were added. One that runs on remembers them.
                 Some(part) if role == Role::Server => part.process.argv = process.argv,

@@ -81,6 +81,8 @@ pub struct ApiConfig {
     pub data_roots: DataRoots,
     /// Where kept and last steps are copied to: a folder, or `s3://BUCKET/PREFIX`.
     pub archive: Option<String>,
+    /// The pool's id in that archive, unless it is that of the secret.
+    pub archive_id: Option<String>,
     /// Where the jobs' logs are kept.
     pub store: Arc<dyn MetaStore>,
 }
@@ -155,9 +157,10 @@ async fn run(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), Serve
     if let Some(files) = config.tls.clone() {
         std::thread::Builder::new().spawn(|| files.keep_current(renewals)).map_err(cannot_listen)?;
     }
+    let archive_id = config.archive_id.unwrap_or(pool_id(&config.secret));
     let open = |place: &str| {
         Archive::open(place)
-            .map(|archive| Archiver::new(archive, &pool_id(&config.secret)))
+            .map(|archive| Archiver::new(archive, &archive_id))
             .map_err(|error| ServeError::Settings(format!("--archive {place}: {error}")))
     };
     let archive = config.archive.as_deref().map(open).transpose()?;

@@ -94,7 +94,13 @@ async fn prune(place: Option<String>, pool: Pool, dry_run: bool, output: Output)
             format!("{id}: {verb} {indices} indices and {files} files, {}{steps}", HumanBytes(*bytes))
         }
     };
-    let lines = Vec::from_iter(pruned.jobs.iter().map(describe)).join("\n");
+    let spared = (pruned.spared_bytes > 0).then(|| {
+        format!(
+            "{} stay while a restore reads their job, or for a day in case a copy is under way",
+            HumanBytes(pruned.spared_bytes)
+        )
+    });
+    let lines = Vec::from_iter(pruned.jobs.iter().map(describe).chain(spared)).join("\n");
     output.result(&pruned, if lines.is_empty() { "there is nothing to prune" } else { &lines })?;
     match pruned.jobs.iter().filter(|job| job.problem.is_some()).count() {
         0 => Ok(()),

@@ -84,6 +84,10 @@ impl Quarantine {
         self.0.get(host).map_or(0, |findings| findings.count)
     }
 
+    pub fn counts(&self) -> BTreeMap<HostId, u32> {
+        self.0.iter().map(|(host, findings)| (host.clone(), findings.count)).collect()
+    }
+
     /// Changes with every finding.
     pub fn total_count(&self) -> u32 {
         self.0.values().map(|findings| findings.count).sum()
