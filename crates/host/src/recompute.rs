@@ -29,6 +29,8 @@ use crate::{Host, data_probe};
 
 /// Nothing says how long the steps may take, but a few sequences of their data must not take this long.
 const DATA_TIMEOUT: Duration = Duration::from_secs(120);
+/// Far longer than a generation may go without a heartbeat, since this work can have a lower priority.
+const SILENCE_S_MAX: u32 = 30;
 /// A process may take twice its estimate, and this much more.
 const SLACK_MIB: u64 = 64;
 const NICE_BESIDE_TRAINING: u8 = 3;
@@ -123,11 +125,18 @@ async fn in_a_process(starter: &Starter, listener: &MeshListener, request: Reque
     let mut process = starter.start();
     let _passing = request.team.as_ref().map(|team| process.pass_calls(listener, team.mesh_id, team.rank));
     process.send(ToJob::Recompute(Box::new(request)));
-    loop {
-        if let FromJob::Recomputed(answer) = process.receive().await.map_err(|death| death.to_string())? {
-            return answer;
+    // Seconds are counted one by one, so that a host which was frozen does not wake up and blame the process.
+    let mut silent_s = 0;
+    while silent_s < SILENCE_S_MAX {
+        match timeout(Duration::from_secs(1), process.receive()).await {
+            Ok(Ok(FromJob::Recomputed(answer))) => return answer,
+            Ok(Ok(_)) => silent_s = 0,
+            Ok(Err(death)) => return Err(death.to_string()),
+            Err(_) => silent_s += 1,
         }
     }
+    process.kill_now();
+    Err("the job's process is frozen, or gets no processor time".into())
 }
 
 /// The work itself, in the job's process.

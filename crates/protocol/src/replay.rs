@@ -5,7 +5,17 @@ use trimtab_job::Job;
 
 /// A job as [`FileClient::replay`](trimtab_checkpoint::files::FileClient::replay) takes it.
 pub fn encode_job(job: &Job) -> Bytes {
-    postcard::to_stdvec(job).expect("plain data always encodes").into()
+    postcard::to_stdvec(&job_to_replay(job)).expect("plain data always encodes").into()
+}
+
+/// A replay reads no data, so it goes without those keys of the data that a host of protocol 14 cannot read.
+pub fn job_to_replay(job: &Job) -> Job {
+    let mut job = job.clone();
+    job.spec.data.carries_quotas = None;
+    if let Some(position) = &mut job.spec.data.position {
+        (position.left_sources, position.remainders) = Default::default();
+    }
+    job
 }
 
 /// Reads what [`encode_job`] wrote.

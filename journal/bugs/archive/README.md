@@ -67,3 +67,5 @@
 | [SU14](su14-a-repeated-restore.md) | A repeated restore was refused once a later step was archived. |
 | [AR20, OP6](ar20-op6-branches-with-different-weights.md) | A restore chose silently between branches with different weights. |
 | [AR21](ar21-a-killed-prune-leaves-a-damaged-index.md) | A killed prune could leave only the damaged copy of an index. |
+| [AR6, AR7, E31](ar6-ar7-e31-verify-waits-for-a-frozen-process.md) | `verify` waited for a frozen host or recomputation. |
+| [OP2, OP9](op2-op9-a-job-that-old-hosts-cannot-read.md) | Hosts of the earlier release got a job that they could not read. |

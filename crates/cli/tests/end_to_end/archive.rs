@@ -45,7 +45,10 @@ fn on_hosts(workspace: &Workspace, start: &str, end: &str) -> Vec<PathBuf> {
 
 /// Makes whoever opens the file wait, by a lease, until the result is dropped or the kernel's 45 s have passed. The
 /// iterator has an item once somebody has tried.
-fn hold_up_readers(workspace: &Workspace, file: &Path) -> (Background, impl Iterator<Item = String> + use<>) {
+pub fn hold_up_readers(
+    workspace: &Workspace,
+    file: &Path,
+) -> (Background, impl Iterator<Item = String> + use<>) {
     const SCRIPT: &str = r#"$| = 1; alarm 240; $SIG{IO} = sub { print "opened\n" }; open(my $file, "<", $ARGV[0]) or die;
         select(undef, undef, undef, 0.05) until fcntl($file, 1024, 1); print "held\n"; sleep 1 while 1"#;
     let mut child =

@@ -40,6 +40,7 @@ mod save_every;
 mod security;
 mod spikes;
 mod spot;
+mod stuck_verify;
 mod support;
 mod sweep;
 mod takeover;

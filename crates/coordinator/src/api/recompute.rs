@@ -220,6 +220,7 @@ fn candidates<'a>(
             let can_split = session.protocol >= WHOLE_BOUNDS_PROTOCOL;
             (may_run || !request.job.runs_code()) && (can_split || request.split_layers.is_empty())
         }));
+    sessions.retain(|session| session.can_read(&request.job));
     sessions.sort_by_key(|Session { info, generation, .. }| {
         let is_in_backoff = state.hosts[&info.peer.id].backoff.active(tokio::time::Instant::now()).is_some();
         (

@@ -16,7 +16,7 @@ use trimtab_checkpoint::saved::drop_log::StepDrops;
 use trimtab_checkpoint::saved::{count_copies, history};
 use trimtab_job::{Job, LayerRecord, StepRecord};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::replay::encode_job;
+use trimtab_protocol::replay::{encode_job, job_to_replay};
 
 use crate::SuspectSteps;
 use crate::api::drops;
@@ -183,11 +183,19 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
 
 /// Has each host that holds all of a chunk's gradient log replay it from its own disk alone.
 async fn check_logs(saved: &SavedStep, found: &mut Verification) {
-    let (manifest, encoded_job) = (saved.manifest(), encode_job(saved.job()));
+    let (manifest, job, encoded_job) =
+        (saved.manifest(), job_to_replay(saved.job()), encode_job(saved.job()));
     let check = async |source: Source| {
         let (mut problems, what) =
             (Vec::new(), describe_chunks(saved.job(), manifest.step, vec![source.index]));
         for peer in source.holders() {
+            if saved.leader.term.state().session(&peer.id).is_some_and(|it| !it.can_read(&job)) {
+                problems.push(format!(
+                    "host {} cannot replay this job's gradient log until it is upgraded",
+                    peer.id
+                ));
+                continue;
+            }
             let replay =
                 saved.leader.term.files.replay(peer, &encoded_job, vec![source.only_from(peer)], None);
             problems.extend(match unless_gone(saved, peer, replay).await {

@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
+use trimtab_job::Job;
 use trimtab_protocol as protocol;
 use trimtab_protocol::vitals::FromHost;
 use trimtab_protocol::{GenerationId, HostInfo, LastRank, Report, Running};
@@ -98,6 +99,11 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    /// A job may be restored, or submitted while a host of an earlier release is away, so admission does not ensure this.
+    pub fn can_read(&self, job: &Job) -> bool {
+        self.protocol >= 15 || !job.spec.has_keys_of_protocol_15()
+    }
+
     /// Sends an order, or ends the session if the queue is full. An order is never silently lost.
     pub fn tell(&self, order: protocol::Order) {
         if self.orders.try_send(order.into()).is_err() {

@@ -335,3 +335,15 @@ async fn a_standstill_of_the_server_explains_only_the_next_loss() {
         assert_eq!(state.job(&job()).live.interruption.take().unwrap().cause, cause);
     }
 }
+
+#[test]
+fn a_host_of_the_earlier_release_gets_no_job_that_it_cannot_read_but_can_replay_its_log() {
+    use trimtab_protocol::replay::{decode_job, encode_job};
+    let state = &mut pool();
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.data.carries_quotas = Some(true);
+    state.handle(Event::Tick);
+    let JobEntry { record, live } = &state.jobs[&job()];
+    assert!(live.grant.is_empty() && live.unsuitable[&host("a")].1.contains("upgrade"));
+    let replayed = decode_job(&encode_job(&record.submission.job)).unwrap();
+    assert!(!replayed.spec.has_keys_of_protocol_15());
+}

@@ -33,7 +33,9 @@ impl State {
 
     pub fn probe_data_on_other_hosts(&mut self, job: &JobId) {
         for host in offers(self, Instant::now()).into_iter().map(|offer| offer.id) {
-            if !self.jobs[job].live.grant.contains(&host) {
+            let entry = &self.jobs[job];
+            let can_read = self.session(&host).is_none_or(|it| it.can_read(&entry.record.submission.job));
+            if can_read && !entry.live.grant.contains(&host) {
                 self.start_data_probe(job, &host, Occasion::UnreadElsewhere);
             }
         }

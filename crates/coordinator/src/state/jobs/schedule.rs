@@ -240,7 +240,10 @@ fn update_unsuitable(record: &JobRecord, live: &mut Live, hosts: &BTreeMap<HostI
     let session = |id: &HostId| hosts.get(id)?.session.as_ref().filter(|session| session.info.threads > 0);
     live.unsuitable.retain(|id, (number, _)| session(id).is_some_and(|session| session.number == *number));
     for (id, session) in hosts.keys().filter_map(|id| Some((id, session(id)?))) {
-        if let Some(refusal) = session.info.python.refusal(&record.submission.job) {
+        if !session.can_read(&record.submission.job) {
+            let why = "it runs an earlier release, which cannot read this job; upgrade it";
+            live.unsuitable.insert(id.clone(), (session.number, why.into()));
+        } else if let Some(refusal) = session.info.python.refusal(&record.submission.job) {
             live.unsuitable.entry(id.clone()).or_insert_with(|| (session.number, refusal.to_string()));
         }
     }
