@@ -45,25 +45,29 @@ impl Leader {
                     for earlier in Vec::from_iter(newest.earlier()) {
                         match read_manifest(&inventory, earlier).await {
                             Err(_) => files.push(earlier.clone()),
-                            Ok(manifest) => steps.push((earlier.clone(), manifest)),
+                            Ok(manifest) => {
+                                steps.push((earlier.clone(), manifest, newest.kept.contains(earlier)))
+                            }
                         }
                     }
-                    steps.push((saved.manifest, newest));
+                    steps.push((saved.manifest, newest, true));
                 }
             }
         }
         files.extend(self.missing_of(&inventory, named).await);
-        let shards = steps.iter().flat_map(|(_, manifest)| manifest.shard_files()).cloned().collect();
+        let shards = steps.iter().flat_map(|(_, manifest, _)| manifest.shard_files()).cloned().collect();
         let lost = self.missing_of(&inventory, shards).await;
         // An archive has no gradient log, so a step that has lost part of one needs its whole forms.
         let mut shards = BTreeSet::new();
-        for (name, manifest) in steps.into_iter().filter(|it| it.1.shard_files().any(|it| lost.contains(it)))
+        for (name, manifest, is_stored_whole) in
+            steps.into_iter().filter(|it| it.1.shard_files().any(|it| lost.contains(it)))
         {
             let mut logged = inventory.chunk_sources(&manifest);
             logged.retain(|source| !source.log.is_empty());
             let is_broken = |source: &Source| source.extents().any(|extent| lost.contains(&extent.file));
             let forms = manifest.whole_forms(&name).into_iter().zip(logged).filter(|it| is_broken(&it.1));
-            shards.extend(forms.map(|(shard, _)| shard.file));
+            // The repairer would remove those of the step before the newest, which only `verify` reads.
+            shards.extend(forms.filter(|_| is_stored_whole).map(|(shard, _)| shard.file));
             let whole = manifest.with_whole_forms(&name, |_| true);
             files.extend(whole.shard_files().filter(|it| lost.contains(it)).cloned());
         }
