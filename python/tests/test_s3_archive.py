@@ -329,7 +329,7 @@ def archive_a_later_step(folder):
     return run("archive", "a", folder, timeout=240)[0]["step"]
 
 
-def assert_a_full_bucket_is_freed(tmp_path, s3_env, room):
+def assert_a_full_bucket_is_freed(tmp_path, s3_env, room, is_pruned_again=False):
     """`room` gives the free bytes from the sizes of the largest file and of all indices."""
     keys = {"aws_access_key_id": "test", "aws_secret_access_key": "test", "region_name": "us-east-1"}
     objects = boto3.resource("s3", endpoint_url=s3_env["AWS_ENDPOINT"], **keys).Bucket("bucket").objects
@@ -353,11 +353,17 @@ def assert_a_full_bucket_is_freed(tmp_path, s3_env, room):
     with gateway(s3_env["AWS_ENDPOINT"], lambda *change: False, forbids=exceeds_the_quota) as endpoint:
         with contextlib.suppress(Exception):
             run("archive", "prune", "s3://bucket/lab", env=s3_env | {"AWS_ENDPOINT": endpoint})
+    if is_pruned_again:
+        run("archive", "prune", "s3://bucket/lab", env=s3_env)
     assert sum(sizes().values()) <= sum(before.values()) - announced["bytes"]
 
 
 def test_a_prune_makes_room_for_the_copies_of_its_larger_files(tmp_path, s3_env):
     assert_a_full_bucket_is_freed(tmp_path, s3_env, lambda largest, indices: largest - indices - 1)
+
+
+def test_a_prune_frees_what_an_earlier_one_had_no_room_to_delete(tmp_path, s3_env):
+    assert_a_full_bucket_is_freed(tmp_path, s3_env, lambda largest, indices: 0, is_pruned_again=True)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")

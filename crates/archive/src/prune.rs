@@ -153,7 +153,11 @@ impl Archive {
 impl Pruner<'_> {
     async fn run(mut self, dry_run: bool, spared_bytes: &mut u64) -> Result<PrunedJob, ArchiveError> {
         let catalog = self.archive.catalog(self.id).await?;
-        let (staying, going) = self.sort_indices(&catalog).await?;
+        let (staying, mut going) = self.sort_indices(&catalog).await?;
+        let backlog = self.archive.index_bytes(&backlog_path(self.id)).await?;
+        going.files.extend(
+            String::from_utf8_lossy(backlog.as_deref().unwrap_or_default()).lines().filter_map(FileId::parse),
+        );
         // Files of a later step than any index has may be all that is left of it.
         let last_step = staying.steps.last().copied();
         let is_spent = |(file, written): &(&FileId, &SystemTime)| {
@@ -195,6 +199,9 @@ impl Pruner<'_> {
             self.archive.remove(path).await?;
         }
         self.delete(spent, set_aside, staying).await?;
+        if backlog.is_some() {
+            self.archive.remove(&backlog_path(self.id)).await?;
+        }
         for (path, _) in unfinished {
             tokio::fs::remove_file(path).await?;
         }
@@ -231,7 +238,11 @@ impl Pruner<'_> {
                     set_aside.extend(is_settled.then(|| ((*file).clone(), aside)));
                     spent = rest;
                 }
-                Err(error) if set_aside.is_empty() => return Err(error),
+                Err(error) if set_aside.is_empty() => {
+                    let names = Vec::from_iter(spent.iter().map(ToString::to_string)).join("\n");
+                    let _ = self.archive.objects.put(&backlog_path(self.id), names.into()).await;
+                    return Err(error);
+                }
                 Err(_) => {
                     self.delete_unless_needed(std::mem::take(&mut set_aside), &mut needed).await?;
                     // What the failed attempt has left must stay, for the same reason.
@@ -416,6 +427,11 @@ fn path_aside(file: &FileId, now: SystemTime, run: u64) -> Path {
     let seconds = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let folder = folder_of(&file.job).join(PRUNED).join(format!("{seconds}-{run:016x}"));
     folder.join(file_path(file).parts().next_back().expect("it has a name"))
+}
+
+/// Lists the files that a prune has failed to delete. Their indices are gone, so they would pass for a copy in progress.
+fn backlog_path(id: &JobId) -> Path {
+    folder_of(id).join(PRUNED).join("backlog")
 }
 
 /// The object which says that the original of a copy may yet be deleted.

@@ -4,8 +4,8 @@
 
 **Cause.** Every file was set aside before any was deleted, and the first copy that failed ended the prune. The indices had gone by then, so the files passed for those of a copy in progress.
 
-**Fix.** The smallest files go first, and a failed copy is tried again once those set aside are deleted. A prune reports the bytes that it spares.
+**Fix.** The smallest files go first, and a failed copy is tried again once those set aside are deleted. A prune that fails lists the rest for the next one. A prune also reports the bytes that it spares.
 
-**Test.** `test_a_prune_makes_room_for_the_copies_of_its_larger_files`.
+**Test.** `test_a_prune_makes_room_for_the_copies_of_its_larger_files` and `test_a_prune_frees_what_an_earlier_one_had_no_room_to_delete`.
 
-**Cost.** One listing for each failed copy. A bucket in which the smaller files do not make room for the next is still not freed, as `test_a_prune_frees_a_bucket_that_has_no_room_at_all` shows. Deleting without a copy was rejected, since a writer of `1e2aad9c` relies on that copy and could lose a step.
+**Cost.** One listing for each failed copy. A bucket in which the smaller files do not make room for the next is still not freed, as `test_a_prune_frees_a_bucket_that_has_no_room_at_all` shows. The tester's case is of that kind, and still fails. Deleting without a copy was rejected, since a writer of `1e2aad9c` relies on that copy and could lose a step.
