@@ -968,6 +968,17 @@ fn a_restore_that_a_draining_host_prevents_says_so() {
     assert_eq!(workspace.run("restore done --dir new")[0]["saved_step"], 12);
 }
 
+fn restart_with_disk(workspace: &Workspace, id: &str, disk_mib: &str) -> Background {
+    let mut host = workspace.process("pool", id);
+    host.argv.extend(["--disk-mib", disk_mib].map(String::from));
+    let states = || Vec::from_iter(workspace.run("hosts --dir pool").into_iter().filter(|it| it["id"] == id));
+    host.kill();
+    wait_until("the host to be gone", || states()[0]["state"] == "down");
+    let host = host.start_by_hand(workspace);
+    wait_until("the host to be back", || states()[0]["state"] == "idle");
+    host
+}
+
 /// N1143.
 #[test]
 fn a_restore_that_does_not_fit_is_refused_before_it_fills_a_disk() {
@@ -980,18 +991,7 @@ fn a_restore_that_does_not_fit_is_refused_before_it_fills_a_disk() {
     assert!((6 << 20..20 << 20).contains(&bytes), "{bytes}");
 
     workspace.run("cluster up --dir pool --hosts 2 --archive archive --no-restart");
-    let restart = |id: &str, disk_mib: &str| {
-        let mut host = workspace.process("pool", id);
-        host.argv.extend(["--disk-mib", disk_mib].map(String::from));
-        let states =
-            || Vec::from_iter(workspace.run("hosts --dir pool").into_iter().filter(|it| it["id"] == id));
-        host.kill();
-        wait_until("the host to be gone", || states()[0]["state"] == "down");
-        let host = host.start_by_hand(&workspace);
-        wait_until("the host to be back", || states()[0]["state"] == "idle");
-        host
-    };
-    let _small = restart("h1", "4");
+    let _small = restart_with_disk(&workspace, "h1", "4");
     assert_refused(&workspace, "restore done --dir pool", "does not fit");
     assert_eq!(on_hosts(&workspace, "done.", ""), Vec::<PathBuf>::new());
 
@@ -1030,4 +1030,23 @@ fn a_restore_that_fits_only_within_the_disks_reserves_succeeds() {
     assert_eq!(workspace.ask("restore done --id again")["saved_step"], 12);
     assert_sound(&workspace, "again");
     assert_refused(&workspace, "restore done --id third --dir pool", "does not fit");
+}
+
+/// A known issue. One host has room for the job, and the small ones only have it together.
+#[test]
+#[should_panic(expected = "it was not refused at once")]
+fn a_restore_whose_files_fit_on_too_few_disks_is_refused_at_once() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir old --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id done --dir old --hosts 1 --set steps=1 --set model.expert_width=512");
+    workspace.run("delete done --dir old");
+    let sizes = Vec::from_iter(files(&workspace, "archive").iter().map(|it| it.metadata().unwrap().len()));
+    assert!(sizes.iter().any(|&it| it > 3 << 20) && sizes.iter().sum::<u64>() < 5 << 20, "{sizes:?}");
+    workspace.run("cluster up --dir pool --hosts 3 --archive archive --no-restart");
+    let _small = ["h1", "h2"].map(|id| restart_with_disk(&workspace, id, "3"));
+    let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
+    let path = "/v1/archive/done/restore?ticket=one";
+    let answer =
+        || Some(crate::security::status_of(&address, "POST", path, &token, "")).filter(|&it| it != 202);
+    assert_eq!(wait_for("an answer", answer), 409, "it was not refused at once");
 }

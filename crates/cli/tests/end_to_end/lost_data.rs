@@ -492,12 +492,14 @@ fn a_kept_step_is_forked_with_all_its_history_although_the_newest_manifest_is_lo
     workspace.run("cluster down --dir pool");
     for path in crate::archive::files(&workspace, "pool/hosts") {
         let name = path.file_name().unwrap().to_string_lossy();
-        if name.starts_with("parent.000000012") && name.ends_with(".manifest") {
+        // The hosts may have yet to remove the files that the last step has merged into its own.
+        let is_of = |step: u64| name.starts_with(&format!("parent.{step:09}"));
+        let is_merged = (9..12).any(is_of) && (name.ends_with(".records") || name.ends_with(".ledgers"));
+        if is_merged || is_of(12) && name.ends_with(".manifest") {
             fs::remove_file(&path).unwrap();
         }
     }
     workspace.run(up);
-    // The last step has merged the records of steps 9 and 10 into its own.
     for step in [9, 10] {
         let forked = workspace.run(&format!("fork parent --step {step} --id f{step} --dir pool"));
         assert_eq!(forked.last().unwrap()["digest"], records[11]["digest"]);

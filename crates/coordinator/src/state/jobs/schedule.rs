@@ -176,7 +176,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
     for JobEntry { record, live } in state.jobs.values_mut() {
         live.avoid.retain(|_, (until, _)| now < *until);
         live.full_disks.review(&state.hosts, live.grant.is_empty(), now);
-        if record.submission.job.runs_code() {
+        if record.submission.job.runs_code() || record.submission.job.spec.has_keys_of_protocol_15() {
             update_unsuitable(record, live, &state.hosts);
         }
     }
