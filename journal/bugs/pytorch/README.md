@@ -73,3 +73,4 @@
 | [PT2, PT4, PT5](pt2-pt4-pt5-absorbing-with-an-own-optimizer.md) | Absorbing the bias took no notice of the user's optimizer. |
 | [PT3](pt3-a-fork-without-a-trial.md) | A fork that added a capacity gave tokens the gate of another expert. |
 | [E16](e16-a-bias-that-transformers-skips.md) | Stock transformers routed an export without its bias. |
+| [E30](e30-unconfined-code-of-an-administrator.md) | Without bubblewrap, an administrator's code runs unconfined. |
