@@ -96,6 +96,7 @@ BASE = {
     "save.keep_every": 1,
 }
 MUON = {"tokens_per_step": 32_768, "optimizer.kind": "muon", "data.mixture": mixture(text=1), "steps": 3}
+WIDE = MUON | {"model.hidden": 256, "model.vocab": 4096, "tokens_per_step": 8192}
 # The balance term has a gradient only if the demand is uneven.
 AUX = {
     "model.experts": 4,
@@ -107,6 +108,9 @@ AUX = {
 JOBS = {
     "few-targets": {"tokens_per_step": 32_768, "data.mixture": mixture(long=1), "steps": 6},
     "muon": MUON,
+    "wide-muon": WIDE,
+    # It gets the cheaper arithmetic.
+    "wide-adamw": WIDE | {"optimizer.kind": "adamw"},
     # The gradients of its queries and keys are far below AdamW's epsilon.
     "muon-from-small-weights": MUON | {"model.init_std": 0.003},
     # The balance term is that of the whole batch only if that is one microbatch.

@@ -84,7 +84,13 @@ impl Job {
         let mut jobs = Vec::new();
         let earlier = [self.spec.probe(), probe].into_iter().flatten().map(Probe::as_of_earlier_releases);
         for probe in earlier.map(Some).chain([probe.cloned(), probe.and_then(Probe::before_the_guard)]) {
-            for numerics in self.spec.numerics.earlier_forms() {
+            for numerics in self
+                .spec
+                .numerics
+                .earlier_forms()
+                .into_iter()
+                .chain(self.spec.earlier_arithmetic_of_muon(self.vocab))
+            {
                 let mut job = self.clone();
                 job.spec.numerics = numerics;
                 if let (Some(torch), Some(probe)) = (&mut job.spec.torch, &probe) {

@@ -3,7 +3,7 @@
 //! Invariant: in a job that has been bound, a key that is absent means the arithmetic from before there was such a key.
 //! Binding writes the defaults into a new job. So they can change, and a saved job and its forks still keep their bits.
 
-use trimtab_model::WORDS_PER_SAMPLE_MIN;
+use trimtab_model::{OptimizerKind, WORDS_PER_SAMPLE_MIN};
 use trimtab_numerics::{IntegerFactors, Precision};
 
 use crate::{Change, JobError, JobSpec, NumericsConfig};
@@ -75,8 +75,13 @@ impl JobSpec {
         let predates_defaults = earlier.is_some_and(|it| {
             it.takes_default_arithmetic() && it.numerics == it.numerics.without_cheaper_arithmetic()
         });
-        let usual =
-            if predates_defaults { NumericsConfig::default() } else { self.default_arithmetic(vocab) };
+        let usual = match self.default_arithmetic(vocab) {
+            _ if predates_defaults => NumericsConfig::default(),
+            usual if self.optimizer.kind == OptimizerKind::Muon && !self.has_had(&usual, earlier) => {
+                NumericsConfig::plain()
+            }
+            usual => usual,
+        };
         self.numerics.fill_in(&usual);
         // Keys that mean what the earlier or the usual ones do are also written like them.
         let mut alike = self.numerics.without_cheaper_arithmetic();
@@ -84,6 +89,26 @@ impl JobSpec {
         if alike.without_plain_values() == self.numerics.without_plain_values() {
             self.numerics = alike;
         }
+    }
+
+    /// Muon magnifies the sampled head's noise, so a new job with it gets no cheaper arithmetic. This tells whether the
+    /// `usual` keys are none anyway, or release 1e2aad9c has given them to `earlier`. That release wrote them as they are.
+    fn has_had(&self, usual: &NumericsConfig, earlier: Option<&Self>) -> bool {
+        let mut filled = NumericsConfig { tiny_gradients: None, ..self.numerics.clone() };
+        filled.fill_in(usual);
+        let meant = filled.without_plain_values();
+        let had = earlier.map(|it| NumericsConfig { tiny_gradients: None, ..it.numerics.clone() });
+        *usual == NumericsConfig::default()
+            || had.is_some_and(|had| {
+                if meant == *usual { had == meant } else { had.without_plain_values() == meant }
+            })
+    }
+
+    /// The keys that release 1e2aad9c gave to this job with Muon, if its file names none.
+    pub(crate) fn earlier_arithmetic_of_muon(&self, vocab: usize) -> Option<NumericsConfig> {
+        (self.optimizer.kind == OptimizerKind::Muon && self.takes_default_arithmetic()).then(|| {
+            NumericsConfig { tiny_gradients: self.numerics.tiny_gradients, ..self.default_arithmetic(vocab) }
+        })
     }
 
     /// Keeps the defaults from changing a job that has been bound, if it is bound again as a new one.
@@ -118,7 +143,9 @@ impl JobSpec {
                 change.new = edited.data.carries_quotas.map(Into::into);
                 change.new.is_some()
             }
-            "model.end_of_text" => change.new.is_some(),
+            "model.end_of_text" | "spikes.counts_skips" | "balance.leaves_full_groups" => {
+                change.new.is_some()
+            }
             _ => change.suits_a_fork(),
         });
         let mut wanted = edited.numerics.clone();

@@ -147,6 +147,29 @@ fn a_saved_job_and_its_forks_keep_their_backward_factors() {
 }
 
 #[test]
+fn with_muon_only_a_saved_job_has_cheaper_arithmetic_that_it_does_not_name() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let file =
+        |keys: &[&str]| parse(LEAST, &[&["model.vocab=4096", "model.hidden=256"], keys].concat()).unwrap();
+    let bound = |keys: &[&str]| Job::bind(file(keys), &data).unwrap();
+    let muon = "optimizer.kind=muon";
+    for key in ["seed=2", "numerics.forward_factors=int7", "numerics.logit_factors=int16"] {
+        let (new, mut old) = (bound(&[muon, key]), bound(&[muon, key]));
+        old.spec.numerics = bound(&[key]).spec.numerics;
+        assert_eq!((new.native().head_samples, old.native().head_samples), (0, 256));
+        for job in [new, old] {
+            assert_eq!(Job::bind_again(file(&[muon, key]), &data, Some(&job)).unwrap(), job);
+            assert_eq!(Job::bind(job.spec_to_submit(), &data).unwrap().fingerprint(), job.fingerprint());
+        }
+    }
+    let (new, named) =
+        (bound(&[muon]), bound(&[muon, "numerics.head_samples=256", "numerics.backward_factors=int7"]));
+    assert_eq!(Job::bind_again(file(&[muon]), &data, Some(&named)).unwrap().fingerprint(), new.fingerprint());
+    assert!(new.as_earlier_versions_bound_it(None).iter().any(|it| it.fingerprint() == named.fingerprint()));
+}
+
+#[test]
 fn a_saved_job_and_its_forks_go_on_without_finer_integers() {
     let folder = tempfile::TempDir::new().unwrap();
     let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();

@@ -15,3 +15,4 @@
 | [T4](t4-numerics-version.md) | Bits changed under one version of the arithmetic. |
 | [T8](t8-stale-scales.md) | After the gradient had fallen, old scales inflated its norm. |
 | [MD9](md9-an-evaluation-with-rounded-rows.md) | A trained model's held-out loss was not that of its export. |
+| [E17](e17-muon-and-the-sampled-head.md) | The default arithmetic put Muon's update outside our tolerance. |

@@ -20,7 +20,7 @@ The sizes follow from a budget of 25 core-hours. So the first model is narrow, t
 
 ## Results
 
-The two changes together pass the rule in every part. They are the default, and only together, for models that are large enough to gain from both.
+The two changes together pass the rule in every part. They are the default, and only together, for models that are large enough to gain from both. Muon has since [gone back to `int16`](../../bugs/arithmetic/e17-muon-and-the-sampled-head.md).
 
 These are the pairs that have been scored, with standard errors. The last column is the source with the highest mean cost.
 
