@@ -134,3 +134,14 @@ def test_routers_with_a_rate_of_their_own_absorb_whatever_the_jobs_rate(root, po
     keys = job_of(root, "Olmoe", {"model.code": tmp_path, "model.args": {}})
     usual, zero = (pool.submit(keys | {"optimizer.lr": it}).wait() for it in (0.01, 0.0))
     assert zero.status().digest == usual.status().digest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.filterwarnings("ignore:.*no place for the router's bias")
+def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(root, pool, tmp_path):  # noqa: F811
+    keys = job_of(root, "Olmoe", EXACT | {"model.code": MODELS / "stock", "model.args": tiny("Gemma4")})
+    job = pool.submit(keys | {"torch.allow_added_bias": True}).wait()
+    job.export(tmp_path)
+    assert heldout_loss_in_transformers(keys, tmp_path) == pytest.approx(
+        job.steps().heldout_loss[6], rel=1e-5
+    )

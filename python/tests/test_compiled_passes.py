@@ -64,7 +64,14 @@ def test_a_compiled_router_may_make_the_same_call_as_its_choice_in_only_some_pas
     run(code, is_compiled=True)
 
 
-def test_a_metric_with_an_infinite_slope_leaves_the_compiled_gradients_finite(run):
+@pytest.mark.parametrize(
+    "observed",
+    [
+        pytest.param('{"detaches_metrics":true}', id="new_job"),
+        pytest.param("{}", id="saved_job", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")),
+    ],
+)
+def test_a_metric_with_an_infinite_slope_leaves_the_compiled_gradients_finite(run, observed):
     code = """
         class MyMixer(Attention):
             def forward(self, x):
@@ -72,7 +79,7 @@ def test_a_metric_with_an_infinite_slope_leaves_the_compiled_gradients_finite(ru
                 log_metric("size", (mixed - mixed.detach()).square().sum().sqrt())
                 return mixed
     """
-    assert all(it.isfinite().all() for it in run(code, is_compiled=True, observed='{"detaches_metrics":true}')[2])
+    assert all(it.isfinite().all() for it in run(code, is_compiled=True, observed=observed)[2])
 
 
 BREAK_IN_A_LOOP = """

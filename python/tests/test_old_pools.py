@@ -222,6 +222,7 @@ def test_a_new_pool_restores_every_job_from_its_archive(release, tmp_path):
             if job == "split":
                 # It has saved only once, so there is no earlier step to compute it from.
                 assert_includes(pool.view(job), answers["views"][job])
+                assert pool("verify", job)[0]["problems"] == []
             else:
                 assert_reads_as_before(pool, release, answers, job)
         assert_forks(pool, release, answers, "paused")

@@ -406,6 +406,11 @@ def test_the_trial_of_a_job_without_a_capacity_says_whether_a_fork_may_have_one(
     assert bears == ["bf16", "int8"] + ["other_choices"] * is_sound
 
 
+def test_the_trial_offers_detached_metrics_only_to_a_compiled_job(trial):
+    offers = [json.loads(trial("", {"compile": it})["observed"]).get("may_detach_metrics") for it in (True, False)]
+    assert offers == [True, None]
+
+
 SETS_ITS_RATE = """
 def optimizer(named):
     made = torch.optim.SGD([it for _, it in named], momentum=0.9)

@@ -121,3 +121,21 @@ async fn every_unit_is_checked_on_a_host_on_probation_and_in_a_job_that_asks_for
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "a wrong step has passed")]
+async fn checking_every_unit_finds_a_bit_that_flips_in_a_waiting_row() {
+    let fixture = Fixture::new(&["steps=1", "exchange.precision='f32'"]);
+    let mut cluster = fixture.start(2, 0, None).await;
+    cluster.check(Some(1), None);
+    cluster.trainers[1].peers.tamper = Some(Arc::new(|_, address, parts| {
+        if matches!(address, crate::exec::Address::Combine(_)) {
+            let mut rows = parts[0].to_vec();
+            rows[10] ^= 1;
+            parts[0] = rows.into();
+        }
+    }));
+    if let Ok(saved) = cluster.step().await {
+        assert_eq!(saved.digest(), fixture.digests(1).await[0], "a wrong step has passed");
+    }
+}

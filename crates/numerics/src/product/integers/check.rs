@@ -178,6 +178,25 @@ mod tests {
         }
     }
 
+    /// The two rows cancel in the checksum, so it expects zero whatever the other factor holds.
+    #[test]
+    #[should_panic(expected = "a wrong product has passed")]
+    fn errors_that_cancel_in_the_checksum_are_caught() {
+        let (products, mut factors) =
+            (Products { path: Path::PORTABLE, rounding: Rounding::Int16 }, <(Left, Right)>::default());
+        factors.0.pack(products, View::new(&[[1.0; DEPTH], [-1.0; DEPTH]].concat(), DEPTH));
+        factors.1.pack(products, View::new(&values(), OUTER));
+        let (left, right) = (factors.0.all().0, factors.1.all().0);
+        let (mut words, mut flipped) = (right.words.to_vec(), right);
+        words[0] = f32::from_bits(words[0].to_bits() ^ 1 << 8);
+        flipped.words = &words;
+        let expected = product(products.path, left, right).unwrap();
+        assert!(
+            product(products.path, left, flipped).is_none_or(|it| it == expected),
+            "a wrong product has passed"
+        );
+    }
+
     thread_local! {
         /// The multiplications and the scalings that are still to be right.
         static RIGHT_BEFORE: Cell<[i64; 2]> = const { Cell::new([-1; 2]) };
