@@ -8,10 +8,11 @@ pub fn encode_job(job: &Job) -> Bytes {
     postcard::to_stdvec(&job_to_replay(job)).expect("plain data always encodes").into()
 }
 
-/// A replay reads no data, so it goes without those keys of the data that a host of protocol 14 cannot read.
+/// A replay reads no data, routes nothing and evaluates nothing. So it goes without those keys for them that a host of protocol 14 cannot read.
 pub fn job_to_replay(job: &Job) -> Job {
     let mut job = job.clone();
     job.spec.data.carries_quotas = None;
+    (job.spec.balance.leaves_full_groups, job.spec.eval.fine_rows) = (None, None);
     if let Some(position) = &mut job.spec.data.position {
         (position.left_sources, position.remainders) = Default::default();
     }
