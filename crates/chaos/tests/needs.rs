@@ -182,3 +182,18 @@ fn a_job_does_without_the_spot_hosts_that_cannot_reach_the_only_stable_one() {
         assert_saves(cluster, 2, LIMIT_MS);
     });
 }
+
+/// It is among the known issues.
+#[test]
+#[should_panic(expected = "the leader keeps its lease")]
+fn a_leader_that_cannot_call_the_hosts_gives_way() {
+    SIMULATOR.run_script(0, &pool_of_two_racks(), &[], |cluster| {
+        assert_saves(cluster, 3, LIMIT_MS);
+        let leader = cluster.leader();
+        (0..3).for_each(|host| cluster.bar_calls(leader, host));
+        restart(cluster, &[0, 1, 2]);
+        cluster.wait(2 * LIMIT_MS);
+        assert_ne!(cluster.leader(), leader, "the leader keeps its lease");
+        assert_saves(cluster, 2, LIMIT_MS);
+    });
+}

@@ -91,3 +91,4 @@
 | [RD7, RD9, RD10, RD11](rd7-rd9-rd10-rd11-the-default-racks.md) | Drains, forks, new leaders and reasons each had their own count of racks. |
 | [Leaving hosts](other-places-that-counted-leaving-hosts.md) | Six more places seemed to count the copies on hosts that leave. |
 | [OP7](op7-a-second-copy-for-a-spot-host.md) | A job on the only stable host stalled after a spot host had come and gone. |
+| [E60](e60-the-rack-with-the-majority.md) | No test showed that steps outlive the rack with the majority. |

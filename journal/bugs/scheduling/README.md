@@ -63,3 +63,4 @@
 | [SV7, OR10, OR8, OR9, OR22](sv7-or10-or8-or9-or22-the-hosts-for-copies.md) | Each part had its own idea of the hosts that a job needs for its copies. |
 | [SV9](sv9-waiting-for-room-that-is-there.md) | After a pause, a job waited for disk space that it had. |
 | [SV10](sv10-kept-out-by-its-own-leftovers.md) | The leftovers of a first save kept their job from starting. |
+| [OR18, OR20, SU1](or18-or20-su1-waits-that-remain.md) | Three waits that only an administrator can end (open). |

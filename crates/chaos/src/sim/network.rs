@@ -35,6 +35,8 @@ pub fn address(node: Node) -> String {
 pub struct Conditions {
     /// Pairs (from, to) between which nothing passes. A pair is listed once for each fault that cuts it.
     pub cuts: Vec<(Node, Node)>,
+    /// Pairs (from, to) of which the first can open no connection to the second.
+    pub barred: BTreeSet<(Node, Node)>,
     /// Machines without power.
     pub dark: BTreeSet<Node>,
     /// Pairs (lower, higher) that have yet to connect, and how long that will take.
@@ -355,7 +357,10 @@ impl Network for SimNetwork {
     async fn connect(&self, to: &str) -> io::Result<Box<dyn Stream>> {
         let node = to.strip_prefix("node").and_then(|rest| rest.strip_suffix(":1")?.parse().ok());
         let node: Node = node.ok_or(io::ErrorKind::AddrNotAvailable)?;
-        while self.links.is_cut(self.life.node, node) || self.links.is_cut(node, self.life.node) {
+        while self.links.is_cut(self.life.node, node)
+            || self.links.is_cut(node, self.life.node)
+            || self.links.with(|wires| wires.barred.contains(&(self.life.node, node)))
+        {
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
         let pair = (node.min(self.life.node), node.max(self.life.node));

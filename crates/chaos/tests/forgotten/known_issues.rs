@@ -37,3 +37,24 @@ fn a_snapshot_of_every_machine_takes_no_step_away() {
         assert_not_set_back(cluster, since_s, shown.step, true);
     });
 }
+
+#[test]
+#[should_panic(expected = "the status is withheld")]
+fn one_host_of_two_shows_a_running_job_though_the_server_died_with_the_other() {
+    run_on(2, 2, &[], |cluster| {
+        restart_all_but(cluster, &[0]);
+        assert!(status(cluster, "job").is_some(), "the status is withheld");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it can be neither cancelled nor deleted")]
+fn an_unfinished_job_can_be_removed_while_most_disks_are_full() {
+    run_on(3, 2, &[], |cluster| {
+        (0..2).for_each(|host| cluster.set_full(host, true));
+        let delete = async |leader: Leader| leader.delete_ended(&id("job"), DesiredState::Delete, None).await;
+        let is_removed =
+            order(cluster, "job", DesiredState::Cancel) || cluster.ask(LIMIT_MS, delete).is_some();
+        assert!(is_removed, "it can be neither cancelled nor deleted");
+    });
+}

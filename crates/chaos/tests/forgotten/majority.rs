@@ -125,3 +125,35 @@ fn either_host_of_two_answers_alone_and_goes_on_once_the_other_is_replaced() {
         });
     }
 }
+
+#[test]
+fn every_shown_step_outlives_the_rack_that_has_the_majority() {
+    for seed in 0..8 {
+        let mut scenario = Scenario { hosts_wanted: HOSTS, ..Scenario::clean(0) };
+        scenario.layout =
+            Layout { host_count: HOSTS, server_count: 2, racks: 2, copies: 2, ..scenario.layout };
+        scenario.weather.phase_ms_max = 150;
+        SIMULATOR.run_script(seed, &scenario, &[], |cluster| {
+            let rack = [0, 2, 4];
+            await_shown(cluster, 6);
+            cluster.wait(70 * seed);
+            cluster.disrupt(&rack, Disruption::CutPower);
+            rack.into_iter().for_each(|host| cluster.replace_files(host, Files::new()));
+            cluster.wait(10_000);
+            assert!(status(cluster, "job").is_none());
+            let shown = cluster.recorder().saved_after(0.0);
+            let forget = move |leader: Leader| async move {
+                for host in rack {
+                    leader.forget(&host_id(host)).await?;
+                }
+                Ok(())
+            };
+            assert!(cluster.ask(LIMIT_MS, forget).is_some() && saves_within_the_limit(cluster));
+            let count = shown.len();
+            let steps = cluster
+                .ask(LIMIT_MS, move |leader| async move { leader.steps(&id("job"), 1, count as _).await });
+            assert!(steps.unwrap().iter().map(|it| &it.digest).eq(shown.iter().map(|it| &it.digest)));
+            cluster.verify("job");
+        });
+    }
+}

@@ -32,6 +32,7 @@ const HEALING_LIMIT_MS: u64 = 400_000;
 const STAGE_AWAITED_MS: u64 = 4000;
 /// A hand-over has fewer stages than this for each of its hosts.
 const STAGES_PER_HOST: usize = 6;
+const SLOW_DISK: Ailment = Ailment::SlowDisk { sync_ms: 700 };
 const RESTORED: &str = "restored";
 
 /// What the nemesis does next.
@@ -144,6 +145,14 @@ impl Departures<'_, '_> {
                 self.watch(10_000, |it| it.leaving().is_subset(&it.released))?;
                 if self.room() < 2 || self.rng.one_in(2) {
                     self.act(Act::Replace)?;
+                    if self.newcomers.len() > 1 && self.rng.one_in(2) {
+                        // The save before a hand-over to them then outlasts a pass of the repairer.
+                        let incumbents =
+                            self.cluster.layout().hosts().filter(|it| !self.newcomers.contains(it));
+                        let host = self.rng.shuffled(incumbents)[0];
+                        self.set_ailing(Some((host, SLOW_DISK)));
+                        self.act(Act::Drain)?;
+                    }
                 }
             }
             let departure = self.rng.pick(&[Act::Notice, Act::Drain]);
@@ -197,7 +206,7 @@ impl Departures<'_, '_> {
             }
             Act::SlowDown => {
                 let host = self.rng.index(self.cluster.layout().host_count);
-                let ailments = [Ailment::SlowDisk { sync_ms: 700 }, Ailment::NarrowLink { kbit_per_s: 800 }];
+                let ailments = [SLOW_DISK, Ailment::NarrowLink { kbit_per_s: 800 }];
                 let ailment = self.rng.pick(&ailments);
                 self.set_ailing(Some((host, ailment)));
             }
