@@ -6,6 +6,8 @@
 
 **Fix.** Forgetting one leaves an order that ends its drain. Revisions keep the orders of 1,024 hosts that have gone.
 
+**What failed.** The first fix knew a repetition only with a quorum, and so brought OR16 back without one. The test of OR16 caught that.
+
 **Test.** `a_spot_host_may_be_forgotten_again_under_the_next_leader` in `crates/chaos/tests/drained_voters.rs`.
 
 **Cost.** None.

@@ -268,7 +268,7 @@ impl State {
     pub fn has_gone_for_good(&self, id: &HostId) -> bool {
         !self.hosts.contains_key(id)
             && !self.forgotten.contains_key(id)
-            && !self.register.may_list(id)
+            && self.register.head.hosts().all(|host| host != id)
             && self.register.drain_order(id).is_some()
     }
 
