@@ -7,6 +7,7 @@ use serde_json::Value;
 use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Phase, Position, Testbed, Trigger};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::sabotage::{Bug, plant};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, HostState, HostView, Leader};
 
@@ -120,26 +121,39 @@ fn the_old_copies_on_a_drained_host_keep_nobody_from_handing_over() {
 #[test]
 fn no_step_is_saved_on_newcomers_that_were_drained_during_their_hand_over() {
     LazyLock::force(&SIMULATOR);
-    (0..30).into_par_iter().for_each(|stage| {
-        on_a_job(stage as u64, &pool(6, 0, 6), &["save.keep_every=0"], |cluster| {
-            let newcomers = [4, 5];
-            give_notice(cluster, &newcomers, NOTICE_MS);
-            await_exits(cluster, &newcomers);
-            await_steps(cluster, 12);
-            cluster.take_waste();
-            newcomers.into_iter().for_each(|host| cluster.revive(host));
-            cluster.poll_until("it has come so far", 1, |it| it.stages() > stage);
-            // The last step's save outlasts a pass of the repairer.
-            slow_down(cluster, &[3], Ailment::SlowDisk { sync_ms: 700 });
-            newcomers.into_iter().for_each(|host| begin_drain(cluster, host));
-            while newcomers.iter().any(|&host| view(cluster, host).state != HostState::Drained) {
-                assert!(cluster.now_s() < 600.0, "the drains do not end, from stage {stage}");
-            }
-            for _ in 0..200 {
-                assert!(fewest_copies(cluster, "job", &newcomers) >= 2, "stage {stage}");
-                cluster.wait(50);
-            }
-        });
+    (0..30).into_par_iter().for_each(drain_newcomers_at);
+}
+
+#[test]
+#[should_panic(expected = "a step needs a released host")]
+fn the_release_of_a_successors_host_is_caught() {
+    LazyLock::force(&SIMULATOR);
+    plant(Some(Bug::ReleasesASuccessorsHost));
+    (0..30).for_each(drain_newcomers_at);
+}
+
+fn drain_newcomers_at(stage: usize) {
+    on_a_job(stage as u64, &pool(6, 0, 6), &["save.keep_every=0"], |cluster| {
+        let newcomers = [4, 5];
+        give_notice(cluster, &newcomers, NOTICE_MS);
+        await_exits(cluster, &newcomers);
+        await_steps(cluster, 12);
+        cluster.take_waste();
+        newcomers.into_iter().for_each(|host| cluster.revive(host));
+        cluster.poll_until("it has come so far", 1, |it| it.stages() > stage);
+        // The last step's save outlasts a pass of the repairer.
+        slow_down(cluster, &[3], Ailment::SlowDisk { sync_ms: 700 });
+        newcomers.into_iter().for_each(|host| begin_drain(cluster, host));
+        while newcomers.iter().any(|&host| view(cluster, host).state != HostState::Drained) {
+            assert!(cluster.now_s() < 600.0, "the drains do not end, from stage {stage}");
+        }
+        for _ in 0..200 {
+            assert!(
+                fewest_copies(cluster, "job", &newcomers) >= 2,
+                "a step needs a released host, from stage {stage}"
+            );
+            cluster.wait(50);
+        }
     });
 }
 
@@ -189,6 +203,29 @@ fn a_fork_outlasts_the_hosts_that_were_handing_its_parent_over() {
             assert!(fewest_copies(cluster, "fork", &pair) > 0, "seed {seed}");
         });
     });
+}
+
+/// The copies that a fork has on hosts that stay, in the moment of its record.
+fn copies_of_a_fork_during_a_notice() -> usize {
+    let mut copies = 0;
+    on_a_job(1, &pool(5, 0, 2), &[], |cluster| {
+        let pair = hosts_of(cluster, "job");
+        pause(cluster, "job");
+        give_notice(cluster, &pair, 120_000);
+        slow_down(cluster, &pair, Ailment::NarrowLink { kbit_per_s: 200 });
+        cluster.fork(("job", None), "fork", &["hosts=6", "min_hosts=6"], |cluster| {
+            cluster.poll_until("it has a record", 1, |it| it.record("jobs/fork").is_some());
+            copies = fewest_copies(cluster, "fork", &pair);
+        });
+    });
+    copies
+}
+
+#[test]
+fn a_confirmation_on_leaving_hosts_is_caught() {
+    assert_eq!(copies_of_a_fork_during_a_notice(), 2);
+    plant(Some(Bug::ConfirmsOnLeavingHosts));
+    assert_eq!(copies_of_a_fork_during_a_notice(), 0);
 }
 
 /// Runs `script` on a paused job of three stable and three spot hosts, with a stable host that shares files with a spot host.
