@@ -474,6 +474,54 @@ def test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned
     assert interrupted.this.losses == alone.this.losses != other.this.losses
 
 
+def test_a_rope_that_follows_the_length_leaves_a_stock_class_its_bits(tmp_path, monkeypatch):
+    code = """
+        import transformers
+
+        def model(vocab, kind):
+            sizes = dict(hidden_size=32, num_hidden_layers=1, num_experts=8, intermediate_size=32, num_attention_heads=2)
+            rope = dict(rope_type=kind, factor=1.0, rope_theta=1e4)
+            config = transformers.OlmoeConfig(vocab_size=vocab, eos_token_id=0, rope_parameters=rope, **sizes)
+            return transformers.OlmoeForCausalLM(config)
+        """
+    (tmp_path / "model.py").write_text(textwrap.dedent(code))
+    monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
+
+    def gradients(kind):
+        job, found = JOB | {"is_trial": False, "observed": "{}", "args": {"kind": kind}}, []
+        worker, tokens_BS = Worker(build(job), job), torch.arange(16)[None]
+        worker.take_gradient = lambda weight, first, gradient: found.append(gradient.to_dense().flatten())
+        worker.run_without_host(worker.start_pass(1, 1, tokens_BS, tokens_BS, True))
+        return torch.cat(found)
+
+    assert torch.equal(gradients("dynamic"), gradients("linear"))
+
+
+def test_a_global_switch_around_the_experts_is_stopped(trial):
+    code = """
+        FACTOR = 1.0
+
+        class Scaled(Expert):
+            def forward(self, rows):
+                return FACTOR * super().forward(rows)
+
+        class MyBlock(Block):
+            def __init__(self):
+                super().__init__(Scaled)
+
+            def forward(self, x):
+                global FACTOR
+                usual, FACTOR = FACTOR, 3.0 if current_step() == 7 else FACTOR
+                x, FACTOR = super().forward(x), usual
+                return x
+        """
+    job = JOB | {"is_trial": False, "observed": trial(code)["observed"]}
+    worker, tokens_BS = Worker(build(job), job), torch.arange(16)[None]
+    worker.run_without_host(worker.start_pass(1, 6, tokens_BS, tokens_BS, True))
+    with pytest.raises(UnsupportedModel, match="the global variable FACTOR is changed around"):
+        worker.run_without_host(worker.start_pass(1, 7, tokens_BS, tokens_BS, True))
+
+
 def test_a_job_whose_trial_did_not_see_methods_may_still_choose_one_late(tmp_path, monkeypatch):
     code = """
         class Kernels:

@@ -396,6 +396,18 @@ fn a_job_that_an_earlier_server_admitted_and_its_forks_never_run_as_written() {
 }
 
 #[test]
+fn only_a_new_job_detaches_its_metrics() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let saved = Job::bind(JobSpec::parse_saved(OWN_MODEL).unwrap(), &data).unwrap();
+    let sent = JobSpec::parse_saved(&OWN_MODEL.replace("may_run_as_written", "may_detach_metrics")).unwrap();
+    let detaches = |earlier| {
+        Job::bind_again(sent.clone(), &data, earlier).unwrap().spec.probe().unwrap().detaches_metrics()
+    };
+    assert!(detaches(None) && !detaches(Some(&saved)));
+}
+
+#[test]
 fn a_fork_asks_nothing_of_its_own_model_that_the_trial_has_not_found_sound() {
     let folder = tempfile::TempDir::new().unwrap();
     let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();

@@ -11,3 +11,5 @@
 **Test.** `test_a_rope_that_follows_the_length_trains_beyond_its_first_context`.
 
 **Cost.** The frequencies are computed in each pass.
+
+**JB3.** An independent tester of jobs, a model, found that this fix gave saved jobs other bits. Its wrapper passed for the user's code, so the head was no longer computed in blocks. The test is `test_a_rope_that_follows_the_length_leaves_a_stock_class_its_bits`.

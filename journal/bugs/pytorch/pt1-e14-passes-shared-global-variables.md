@@ -8,6 +8,8 @@
 
 **Fix.** `turns.py` gives each pass its own global variables, closures, containers and renewed arrays. Its changes reach others only when it ends. At first the trial then no longer named a variable that experts read, so it now asks the guard. The first version also removed the names that the compiler adds to a file, which an existing test showed.
 
+An independent tester of jobs, a model, then found JB2: experts silently missed a global switch that a pass set around their call and put back. The guard now tries the experts whenever a variable differs at their call, as `test_a_global_switch_around_the_experts_is_stopped` shows.
+
 **Test.** `test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned`.
 
 **Cost.** Those containers are copied twice in each turn. A global count of passes now misses those that overlapped.

@@ -22,6 +22,11 @@ def keep_frequencies(model: nn.Module) -> None:
                 module.forward = functools.partial(_on_a_copy, module)
 
 
+def has_other_forward(module: nn.Module) -> bool:
+    """Whether anything but `keep_frequencies` has replaced that of its class."""
+    return "forward" in vars(module) and getattr(module.forward, "func", None) is not _on_a_copy
+
+
 def _on_a_copy(module: nn.Module, /, *args: Any, **kwargs: Any) -> Any:
     return type(module).forward(_copy_of(module), *args, **kwargs)
 

@@ -274,7 +274,7 @@ class Guard:
                     yield prefix + name, own[name]
 
     def switched(self, beginning: Beginning, layer: Layer, has_one_mode: bool) -> list[str]:
-        """The watched attributes of a layer's experts that are not as the pass found them, though it may put them back.
+        """The variables, and the watched attributes of a layer's experts, that are not as the pass found them, though it may put them back.
 
         Without `has_one_mode`, passes in another mode have taken turns with it.
         """
@@ -285,7 +285,9 @@ class Guard:
         before = {name: beginning.attributes[name] for name in now if name in beginning.attributes}
         renewed = self._renewed[beginning.is_training]
         names = changed(before, now)
-        return [it for it in names if (has_one_mode if it.endswith(".training") else _pattern(it) not in renewed)]
+        names = [it for it in names if (has_one_mode if it.endswith(".training") else _pattern(it) not in renewed)]
+        shared = {name: it for name, it in beginning.attributes.items() if name.startswith(SHARED)}
+        return names + sorted({_pattern(it) for it in changed(shared, self._marker.marks(self._watched_variables()))})
 
     def first_of_their_step(self, beginning: Beginning) -> list[str]:
         """The kinds of `unjudged` change, of this pass or an earlier one, that have not been given for its step."""
@@ -329,8 +331,10 @@ class Guard:
         return self._marker.marks(named)
 
     def _attributes(self) -> Marks:
-        variables = (it for it in self._marker.variables().items() if it[0] in self._variables)
-        return self._marker.marks((*self._values_of(self._read), *variables))
+        return self._marker.marks((*self._values_of(self._read), *self._watched_variables()))
+
+    def _watched_variables(self) -> Iterator[tuple[str, object]]:
+        return (it for it in self._marker.variables().items() if it[0] in self._variables)
 
     def _values_of(self, modules: Iterable[tuple[nn.Module, Iterable[str]]]) -> Iterator[tuple[str, object]]:
         for module, names in modules:

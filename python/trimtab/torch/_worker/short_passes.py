@@ -28,7 +28,7 @@ from .._layers import Layer, ListedLayer, StackedLayer
 from .._seeds import all_seeded, seeded
 from .._trace import Attributes
 from . import experts
-from .marks import Marker
+from .marks import SHARED, Marker
 from .reference import UNIT, Halves, WithoutRandomness
 
 if TYPE_CHECKING:
@@ -143,15 +143,16 @@ def refuse_other_calls(worker: Worker, ended: Suspended) -> None:
 
 
 def refuse_switching(worker: Worker, step: int, is_training: bool, names: list[str]) -> None:
-    """Fails if the experts compute otherwise with the attributes that they now have than with those of a new worker."""
+    """Fails if the experts compute otherwise with the present attributes and variables than with those of a new worker."""
+    changed = names[0] if names[0].startswith(SHARED) else f"the attribute {names[0]}"
     outcomes = []
     for is_as_built in (False, True):
-        with _leaving_nothing(worker), worker.trying_experts(is_training, is_as_built, is_suspended=True):
+        with _leaving_nothing(worker, is_as_built), worker.trying_experts(is_training, is_as_built, is_suspended=True):
             outcomes.append(_run_experts(worker, step, is_training, _EXPERTS_TRIED))
     for name, it in outcomes[1].items():
         if any(_compare(name, *pair, "forward", False) for pair in zip(outcomes[0][name], it)):
             raise UnsupportedModel(
-                f"the attribute {names[0]} is changed around its layer's call in step {step}, and {name} depends on "
+                f"{changed} is changed around its layer's call in step {step}, and {name} depends on "
                 "that. Experts run apart from the pass, perhaps on another host; apply a schedule to their rows or gates"
             )
 

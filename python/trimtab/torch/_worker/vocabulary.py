@@ -14,6 +14,7 @@ import torch
 from torch import Tensor, nn
 
 from .._model import IGNORED_TARGET, Model
+from .._rope import has_other_forward
 from .._top_k import wrap_forward
 
 # A block of logits then stays in the processor's cache.
@@ -42,7 +43,7 @@ def is_stock(model: Model) -> bool:
     # A method may have been replaced in a stock class, or in one module.
     functions = (it for owner in (*classes, *modules) for it in vars(owner).values() if callable(it))
     is_users = any(getattr(it, "__module__", None) in model.files for it in (*classes, *functions))
-    return not (is_users or any(hooks) or any("forward" in vars(it) for it in modules))
+    return not (is_users or any(hooks) or any(map(has_other_forward, modules)))
 
 
 def use_sparse_embedding(model: Model) -> None:
