@@ -165,6 +165,8 @@ def test_a_frozen_server_and_a_lost_host_are_shown_as_such(pool, visit):
     finally:
         os.kill(pid_of(pool, "s0"), signal.SIGCONT)
     expect(tab.get_by_role("cell", name="the leading server")).to_be_visible()
+    # It may also have given up its term. Either way no host is to blame.
+    assert not any("lost" in it["cause"] for it in pool.ask("status", "whole")[0]["recoveries"])
     expect(tab.locator("main.stale")).to_have_count(0)
 
     os.kill(pid_of(pool, "h2"), signal.SIGKILL)

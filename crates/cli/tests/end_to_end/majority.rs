@@ -48,6 +48,7 @@ fn a_second_store_confirms_nothing_while_the_first_still_counts_a_restarted_host
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 1 --no-restart");
     let (ada, admin) = (add_user(&workspace, "ada"), workspace.listing("pool").token);
+    let bo = add_user(&workspace, "bo");
     let [old, host] = ["s0", "h0"].map(|id| workspace.process("pool", id));
     // Like a cut link, it never tells the server that the host has gone.
     let (relay, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), old.flag("--listen").to_owned());
@@ -90,10 +91,17 @@ fn a_second_store_confirms_nothing_while_the_first_still_counts_a_restarted_host
     drop(cut_off);
     let _restarted = start_host(&control);
     // An attempt that got 503 may have taken effect.
+    let mut may_be_revoked = false;
     wait_until("the revocation", || {
-        [204, 404].contains(&status_of(&api, "DELETE", "/v1/users/ada", &admin, ""))
+        let status = status_of(&api, "DELETE", "/v1/users/ada", &admin, "");
+        may_be_revoked |= status == 503;
+        status == 204 || status == 404 && may_be_revoked
     });
     assert_eq!(ask_old(), 503);
+    for (token, status) in [(&ada, 401), (&bo, 200)] {
+        let ask_new = || Some(status_of(&api, "GET", "/v1/jobs", token, "")).filter(|&it| it != 503);
+        assert_eq!(wait_for("an answer", ask_new), status);
+    }
 }
 
 #[test]

@@ -55,6 +55,8 @@ fn a_token_that_is_revoked_during_a_wait_gets_no_later_step() {
         write!(stream, "GET {path} HTTP/1.0\r\nAuthorization: Bearer {bo}\r\n\r\n").unwrap();
         stream
     });
+    // One thread takes requests in their order, so those two have passed the first check when a later one is answered.
+    assert_eq!(status_of(&address, "GET", "/v1/jobs/held", &bo, ""), 200);
     workspace.ask("user revoke bo");
     workspace.ask("resume held");
     for mut stream in waiting {
