@@ -17,7 +17,7 @@ import boto3
 import pytest
 from moto.server import ThreadedMotoServer
 
-from trimtab._program import run
+from trimtab._program import TrimtabError, run
 
 REPOSITORY = Path(__file__).parents[2]
 
@@ -351,7 +351,8 @@ def assert_a_full_bucket_is_freed(tmp_path, s3_env, room, is_pruned_again=False)
     quota = sum(before.values()) + room(max(before.values()), indices)
     [announced] = run("archive", "prune", "s3://bucket/lab", "--dry-run", env=s3_env)[0]["jobs"]
     with gateway(s3_env["AWS_ENDPOINT"], lambda *change: False, forbids=exceeds_the_quota) as endpoint:
-        with contextlib.suppress(Exception):
+        has_room = quota > sum(before.values())
+        with contextlib.nullcontext() if has_room else contextlib.suppress(TrimtabError):
             run("archive", "prune", "s3://bucket/lab", env=s3_env | {"AWS_ENDPOINT": endpoint})
     if is_pruned_again:
         run("archive", "prune", "s3://bucket/lab", env=s3_env)
