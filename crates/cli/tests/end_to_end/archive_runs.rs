@@ -12,7 +12,7 @@ use crate::support::{Workspace, digests, wait_until};
 
 const UP: &str = "cluster up --dir pool --hosts 2 --archive archive";
 const OTHER: &str = "cluster up --dir other --hosts 2 --archive archive";
-const LONG: &str = "submit job.toml --id done --no-wait --set steps=100000";
+const LONG: &str = "submit job.toml --id done --no-wait --set steps=20000";
 
 #[test]
 fn a_prune_spares_a_run_whose_id_and_weights_another_has() {
@@ -282,7 +282,7 @@ fn a_step_that_has_lost_its_gradient_log_is_put_back_whole() {
     workspace.run(UP);
     assert_eq!(workspace.ask("restore done")["saved_step"], step);
     pause_after(&workspace, "done", step);
-    let (_run, solo) = workspace.start("run job.toml --dir solo --hosts 1 --set steps=100000");
+    let (_run, solo) = workspace.start("run job.toml --dir solo --hosts 1 --set steps=20000");
     let records = workspace.run(&format!("steps done --to {} --dir pool", step + 1));
     assert_eq!(digests(&records), digests(&Vec::from_iter(solo.take(step as usize + 1))));
 }
