@@ -513,3 +513,67 @@ fn a_leader_that_is_stopped_first_finishes_the_hand_overs() {
         assert_eq!(fewest_copies(cluster, "job", &pair), 2);
     });
 }
+
+#[test]
+fn a_full_disk_elsewhere_costs_partners_that_restart_no_finished_step() {
+    let scenario = Scenario { save_every: 1000, ..pool(3, 0, 2) };
+    SIMULATOR.run_script(1, &scenario, &["eval.every=0", "save.keep_every=0"], |cluster| {
+        cluster.wait_until("steps are unsaved", |it| {
+            it.job("job").and_then(|job| job.computing).is_some_and(|it| it.step > 12)
+        });
+        let pair = hosts_of(cluster, "job");
+        cluster.set_full(3 - pair[0] - pair[1], true);
+        give_notice(cluster, &pair, NOTICE_MS);
+        await_exits(cluster, &pair);
+        assert!(cluster.committed_step() >= Some(10));
+    });
+}
+
+#[test]
+fn kept_steps_are_handed_over_before_a_step_that_is_not_saved_yet() {
+    on_a_job(1, &pool(5, 0, 2), &["save.keep_every=2"], |cluster| {
+        let pair = hosts_of(cluster, "job");
+        slow_down(cluster, &pair, Ailment::NarrowLink { kbit_per_s: 1000 });
+        cluster.wait(50);
+        let step = cluster.committed_step();
+        give_notice(cluster, &pair, 120_000);
+        cluster.poll_until("the step in progress is saved", 1, |it| it.committed_step() > step);
+        let is_kept =
+            |name: &String| FileId::parse(name).is_some_and(|it| it.kind.is_state() && it.step == 2);
+        for name in cluster.files(pair[0]).into_keys().filter(is_kept) {
+            assert!(
+                (0..5).any(|host| !pair.contains(&host) && cluster.files(host).contains_key(&name)),
+                "{name}"
+            );
+        }
+    });
+}
+
+/// This and the next are among the known issues.
+#[test]
+#[should_panic(expected = "the job is lost")]
+fn a_hand_over_outlasts_a_restart_of_the_only_server() {
+    on_a_large_state(8, |cluster, link| {
+        pause(cluster, "job");
+        slow_down(cluster, &[0, 1], link);
+        give_notice(cluster, &[0, 1], NOTICE_MS);
+        cluster.wait(1000);
+        let server = cluster.leader();
+        cluster.disrupt(&[server], Disruption::Kill);
+        cluster.wait(200);
+        cluster.revive(server);
+        await_exits(cluster, &[0, 1]);
+        assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the job is lost")]
+fn a_running_job_hands_over_a_state_that_takes_nearly_all_of_the_notice() {
+    on_a_large_state(44, |cluster, link| {
+        slow_down(cluster, &[0, 1], link);
+        give_notice(cluster, &[0, 1], NOTICE_MS);
+        await_exits(cluster, &[0, 1]);
+        assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
+    });
+}

@@ -92,3 +92,4 @@
 | [Leaving hosts](other-places-that-counted-leaving-hosts.md) | Six more places seemed to count the copies on hosts that leave. |
 | [OP7](op7-a-second-copy-for-a-spot-host.md) | A job on the only stable host stalled after a spot host had come and gone. |
 | [E60](e60-the-rack-with-the-majority.md) | No test showed that steps outlive the rack with the majority. |
+| [BK1 to BK8](bk1-bk8-what-the-fixes-to-hand-overs-broke.md) | The fixes to hand-overs and second copies broke other cases, and left some. |

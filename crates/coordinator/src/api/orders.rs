@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
 use crate::api::leader::{Leader, no_such_job, too_few_disks};
@@ -16,14 +16,16 @@ use crate::api::sequencer::Subject;
 use crate::api::view::{JobState, JobView};
 use crate::error::LeaderError;
 use crate::record::{DesiredState, JobRecord, Submission};
-use crate::state::Event;
 use crate::state::jobs::suitability::stable_holders;
 use crate::state::jobs::wind_down::PAUSE_WAIT_MAX;
 use crate::state::register::register_id;
+use crate::state::{Event, Live};
 use crate::tasks::jobs::{records, restore};
 use crate::tasks::register;
 use crate::tasks::register::witness::witness_again;
 
+/// The saved step, the one before it, and two that a new generation writes before those are removed.
+const STEPS_ON_A_DISK: u64 = 4;
 const NOTICES_POLL: Duration = Duration::from_millis(100);
 
 impl Leader {
@@ -117,7 +119,16 @@ impl Leader {
             return Vec::new();
         }
         let has_fewer = |it: &Submission| it.job.spec.save.copies < copies && !it.desired_state.is_deleted();
-        let jobs = state.jobs.iter().filter(|(_, entry)| has_fewer(&entry.record.submission));
+        let has_room = |live: &Live| {
+            let needed_bytes = Some(STEPS_ON_A_DISK.saturating_mul(live.state_bytes));
+            let fits =
+                |id: &&HostId| live.involved.contains(id) || state.hosts[*id].free_bytes >= needed_bytes;
+            stable_holders(&state).filter(fits).count() >= copies
+        };
+        let jobs = state
+            .jobs
+            .iter()
+            .filter(|(_, entry)| has_fewer(&entry.record.submission) && has_room(&entry.live));
         jobs.map(|(id, _)| id.clone()).collect()
     }
 

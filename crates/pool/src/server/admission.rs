@@ -216,7 +216,7 @@ fn is_lasting(host: &&HostView) -> bool {
 fn copies_min(leader: &Leader) -> usize {
     // A disconnected host may come back.
     let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
-    leader.hosts().iter().filter(may_train).count().clamp(1, 2)
+    leader.hosts().iter().filter(is_lasting).filter(may_train).count().clamp(1, 2)
 }
 
 /// Makes a job that another pool has admitted keep this pool's rules. It is not refused, since its steps may be all that is

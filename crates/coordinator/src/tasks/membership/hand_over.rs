@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::FileId;
 
-use crate::inventory::{FailedRoutes, Inventory, Preferences, TIMEOUT};
+use crate::inventory::{FailedRoutes, HostInventory, Inventory, Preferences, TIMEOUT};
 use crate::state::{Event, Leaver};
 use crate::tasks::jobs::loadable::read_manifest;
 use crate::tasks::membership::last_copies::{Age, AtRisk, Newest, Risk, at_risk, prioritize, receivers};
@@ -131,13 +131,24 @@ impl HandOver {
 
     /// Replaces the queues, and lets the hosts go that are done.
     fn take_in(&mut self, term: &Arc<Term>, Survey { inventory, has_receivers, files, newest }: Survey) {
+        let may_fit = |it: &&AtRisk| {
+            let has_room = |host: &HostInventory| !host.draining && host.free_bytes >= it.file.bytes;
+            !inventory.unanswered.is_empty() || inventory.hosts.iter().any(has_room)
+        };
+        let last_copies = files.iter().filter(|it| it.risk == Risk::Lost);
+        // A job that depends on its hosts' return in any case gains nothing by giving up a step.
+        let is_vital = |it: &&AtRisk| {
+            it.age == Age::Newest
+                || term.state().jobs.get(&it.file.job).is_some_and(|job| job.known_step() == 0)
+        };
+        let stranded = BTreeSet::from_iter(
+            last_copies.clone().filter(|it| !may_fit(it) && is_vital(it)).map(|it| &it.file.job),
+        );
         let jobs_with_last_copies = |age: Age| {
-            BTreeSet::from_iter(
-                files
-                    .iter()
-                    .filter(|it| it.risk == Risk::Lost && it.age <= age)
-                    .map(|it| it.file.job.clone()),
-            )
+            let counts = |it: &&AtRisk| {
+                it.age <= age && !stranded.contains(&it.file.job) && (it.age != Age::Kept || may_fit(it))
+            };
+            BTreeSet::from_iter(last_copies.clone().filter(counts).map(|it| it.file.job.clone()))
         };
         let (endangered, unfinished) =
             (jobs_with_last_copies(Age::Newest), jobs_with_last_copies(Age::Unsaved));

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A copy counts only on a host that stays, and so on none that is draining or has a notice.
 //! - A file that a staying stable host has is left to the repairer, so a host that only restarts moves no other.
-//! - The newest steps of all jobs come before the unsaved ones and then the older ones, and every first copy comes before any second.
+//! - The newest steps of all jobs come before the kept, the unsaved and the other ones, and every first copy comes before any second.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -38,6 +38,7 @@ impl Risk {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Age {
     Newest,
+    Kept,
     Unsaved,
     Older,
 }
@@ -55,12 +56,18 @@ pub(super) struct Newest {
     step: u64,
     files: BTreeSet<FileId>,
     retained_steps: BTreeSet<u64>,
+    last_kept_step: Option<u64>,
 }
 
 impl Newest {
     pub fn of(manifest: &Manifest) -> Self {
         let retained_steps = manifest.retained().map(|earlier| earlier.step).collect();
-        Self { step: manifest.step, files: manifest.files().cloned().collect(), retained_steps }
+        Self {
+            step: manifest.step,
+            files: manifest.files().cloned().collect(),
+            retained_steps,
+            last_kept_step: manifest.kept.last().map(|it| it.step),
+        }
     }
 
     fn needs(&self, file: &FileId) -> bool {
@@ -150,7 +157,10 @@ pub(super) fn prioritize(files: &mut Vec<AtRisk>, newest: &BTreeMap<JobId, &Newe
     for AtRisk { file, .. } in files.iter().filter(|it| is_of_newest_step(&it.file)) {
         *newest_bytes.entry(file.job.clone()).or_default() += file.bytes;
     }
-    files.iter_mut().filter(|it| !is_of_newest_step(&it.file)).for_each(|it| it.age = Age::Older);
+    files.iter_mut().filter(|it| !is_of_newest_step(&it.file)).for_each(|it| {
+        let is_kept = newest.get(&it.file.job).is_some_and(|job| Some(it.file.step) <= job.last_kept_step);
+        it.age = if is_kept { Age::Kept } else { Age::Older };
+    });
     files.sort_by_cached_key(|AtRisk { file, risk, age, .. }| {
         let job_bytes = newest_bytes.get(&file.job).copied().unwrap_or(0);
         (*risk, *age, job_bytes, file.job.clone(), Reverse(file.step))

@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A last copy that lags far behind others, or alone takes half of its sender's time, is also sent by another route. No other
 //!   is sent twice, since links that are all narrow would then finish nothing.
-//! - While a last copy of a newest step is under way, none of its holders sends anything less urgent. They may share a link.
+//! - While a last copy is under way, none of its holders sends anything less urgent. They may share a link.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -69,7 +69,7 @@ impl Transfers {
 
     pub fn may_begin(&self, sender: &HostId, next: &Parcel) -> bool {
         let goes_first = |Parcel { risk, age, .. }: &Parcel| {
-            risk.is_of_a_last_copy() && *age < Age::Older && (*risk, *age) < (next.risk, next.age)
+            risk.is_of_a_last_copy() && (*risk, *age) < (next.risk, next.age)
         };
         self.of(sender).count() < COPIES_AT_ONCE_PER_HOST
             && !self.awaited_by(sender).any(|it| goes_first(&it.parcel))
