@@ -408,6 +408,22 @@ fn only_a_new_job_detaches_its_metrics() {
 }
 
 #[test]
+fn an_own_model_that_began_without_finer_integers_goes_on_from_its_unchanged_job_file() {
+    let folder = tempfile::TempDir::new().unwrap();
+    let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
+    let mut sent = JobSpec::parse_saved(&format!("optimizer.kind = 'muon'{OWN_MODEL}")).unwrap();
+    let offer = r#"{"aligned_chunks":[[16,32],[16,32]]}"#;
+    sent.torch.as_mut().unwrap().probe.as_mut().unwrap().observed = Some(offer.into());
+    let mut old = Job::bind(sent.clone(), &data).unwrap();
+    assert_eq!(
+        (old.spec.numerics.tiny_gradients.take(), old.spec.probe().unwrap().chunks.len()),
+        (Some(true), 2)
+    );
+    old.spec.torch.clone_from(&sent.torch);
+    assert_eq!(Job::bind_again(sent, &data, Some(&old)).unwrap(), old);
+}
+
+#[test]
 fn a_fork_asks_nothing_of_its_own_model_that_the_trial_has_not_found_sound() {
     let folder = tempfile::TempDir::new().unwrap();
     let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();

@@ -38,7 +38,13 @@ fn a_pool_that_does_not_start_with_new_flags_runs_with_its_earlier_ones() {
 #[test]
 fn a_copy_leaves_the_port_to_its_original() {
     let workspace = Workspace::new();
-    let url = workspace.run(&format!("cluster up --dir pool --hosts 1 --port {}", reserved_port()))[0]["url"]
+    // A server takes the next port too.
+    let (port, _next) = wait_for("two ports in a row", || {
+        let (port, next) = (reserved_port(), tokio::net::TcpSocket::new_v4().unwrap());
+        next.bind(([0; 4], port + 1).into()).and_then(|()| next.set_reuseaddr(true)).ok()?;
+        Some((port, next))
+    });
+    let url = workspace.run(&format!("cluster up --dir pool --hosts 1 --port {port}"))[0]["url"]
         .take();
     workspace.run("cluster down --dir pool");
     for copy in ["copy", "visited"] {

@@ -30,6 +30,7 @@ mod lost_folder;
 mod machines;
 mod majority;
 mod old_version;
+mod open_faults;
 mod other_users;
 mod pipelines;
 mod pool;

@@ -73,10 +73,21 @@ fn the_interval_may_change_between_pauses_kills_and_the_loss_of_the_store() {
     // A server that can still act would have the finished steps saved.
     signal(workspace.process("pool", "s0").pid, Signal::STOP);
     workspace.run("cluster down --dir pool");
-    fs::remove_dir_all(store).unwrap();
+    fs::remove_dir_all(&store).unwrap();
 
     let rebuilt = workspace.run("steps long --dir pool");
     assert!(rebuilt.starts_with(&shown) && rebuilt.len().is_multiple_of(10));
+    assert_eq!(workspace.ask("verify long")["recomputed"], true);
+
+    // An ordinary stop may save a step that the interval does not select.
+    workspace.run("cluster up --dir pool --hosts 3");
+    wait_until("a saved step", || workspace.saved_step("long") > rebuilt.len() as u64);
+    let shown = workspace.run("steps long --dir pool");
+    assert!(shown.starts_with(&rebuilt));
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(store).unwrap();
+    let rebuilt = workspace.run("steps long --dir pool");
+    assert!(rebuilt.starts_with(&shown));
     assert_eq!(workspace.ask("verify long")["recomputed"], true);
     let (_run, solo) = workspace.start(&format!("run job.toml --dir solo --hosts 1 {keys}"));
     assert_eq!(digests(&rebuilt), digests(&solo.take(rebuilt.len()).collect::<Vec<_>>()));
