@@ -106,6 +106,7 @@ impl JobSpec {
         (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
         spec.eval.digests.clear();
         spec.pin_rounding();
+        spec.pin_later_rules();
         spec.to_toml()
     }
 

@@ -29,7 +29,9 @@ impl JobSpec {
         let named = named_folder(&job)?;
         let is_gone =
             |it: &Path| ModelFolder::config_in(it, &open_file(opener)).is_err_and(|it| it.is_missing);
-        if !(may_mean(named, bound) && is_gone(bound) && find(named).is_none_or(|it| is_gone(&it))) {
+        let found = find(named);
+        let is_meant = may_mean(named, bound) || found.as_deref().is_some_and(|it| may_mean(it, bound));
+        if !(is_meant && is_gone(bound) && found.as_deref().is_none_or(is_gone)) {
             return None;
         }
         let is_unnamed = |key: &str| job.get("model").is_none_or(|model| model.get(key).is_none());

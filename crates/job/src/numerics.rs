@@ -138,15 +138,14 @@ impl JobSpec {
     pub fn settings_for_a_fork(&self, edited: &Self) -> Vec<Change> {
         let mut changes = self.changes(edited);
         // Binding gives a fork these keys as it gives them to a new job.
-        changes.retain_mut(|change| match change.key.as_str() {
-            "data.carries_quotas" => {
-                change.new = edited.data.carries_quotas.map(Into::into);
-                change.new.is_some()
+        let named = toml::Value::from(edited.to_current_table());
+        changes.retain_mut(|change| {
+            let is_a_rule = change.old == Some(true.into()) && change.key != "numerics.tiny_gradients";
+            if change.new.is_none() && (is_a_rule || change.key == "model.end_of_text") {
+                change.new = change.key.split('.').try_fold(&named, |it, name| it.get(name)).cloned();
+                return change.new.is_some() && change.suits_a_fork();
             }
-            "model.end_of_text" | "spikes.counts_skips" | "balance.leaves_full_groups" => {
-                change.new.is_some()
-            }
-            _ => change.suits_a_fork(),
+            change.suits_a_fork()
         });
         let mut wanted = edited.numerics.clone();
         wanted.fill_in(&NumericsConfig::plain());

@@ -272,3 +272,18 @@ fn the_default_mixture_follows_the_data_after_a_fork_that_went_back_to_it() {
     let third = fork(&fork(&first, 5, &["data.mixture=[]"]), 9, &[&key("data.path", &grown)]);
     assert_eq!(count(&third, 10..20, 1), 120);
 }
+
+#[test]
+fn the_keys_that_binding_sets_stay_out_of_a_suggested_fork_and_in_a_report() {
+    let folder = Folder::new();
+    let data = folder.text("data", &[("a", 90_000)]);
+    let keys = ["model={family='glm4_moe', experts=16, expert_groups=4}", "spikes.skip_above=6"];
+    let job = Job::bind(spec(&keys), &data).unwrap();
+    let edited = Job::bind(spec(&[&keys[..], &["balance.overflow=drop"]].concat()), &data).unwrap();
+    let settings = job.spec.settings_for_a_fork(&edited.spec);
+    assert_eq!(Vec::from_iter(settings.iter().map(|it| it.key.as_str())), ["balance.overflow"]);
+    for saved in job.as_earlier_versions_bound_it(None) {
+        let reported = JobSpec::parse(&saved.spec.to_report(), &[]).unwrap();
+        assert_eq!(Job::bind(reported, &data).unwrap().fingerprint(), saved.fingerprint());
+    }
+}

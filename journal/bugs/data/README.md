@@ -67,3 +67,4 @@
 | [CT3, CT4, CT5](ct3-ct4-ct5-phases-of-later-forks.md) | Later forks still misread their phases. |
 | [CT12](ct12-a-pandas-table-beside-a-script.md) | A table of pandas beside a script was trained as raw JSON. |
 | [CT10](ct10-the-report-of-a-job-with-many-phases.md) | `Batches` of an older job's report gave other tokens. |
+| [JB1, JB4, JB6](jb1-jb4-jb6-what-the-fixes-of-binding-left.md) | Three fixes of binding each left a case. |

@@ -15,3 +15,5 @@
 **Stored steps.** `test_old_pools.py` verifies, forks and replays steps of `1e2aad9c` that have such bounds.
 
 **Elsewhere.** Deliveries and carried work add whole bounds, the overlapping update reads none, and the PyTorch engine makes the same calls on any hosts.
+
+**Measured later, together with the other fixes up to `ffe6ef0b`.** `examples/quickstart.toml` ran on 8 hosts of a 32-core machine, with a shared expert and 300 steps of 65,536 tokens. The median of five runs was 26.3 s (25.9 to 29.1), against 26.6 s (25.9 to 29.6) for `1e2aad9c`. The digests were equal.

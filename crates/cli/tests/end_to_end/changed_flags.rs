@@ -44,8 +44,7 @@ fn a_copy_leaves_the_port_to_its_original() {
         next.bind(([0; 4], port + 1).into()).and_then(|()| next.set_reuseaddr(true)).ok()?;
         Some((port, next))
     });
-    let url = workspace.run(&format!("cluster up --dir pool --hosts 1 --port {port}"))[0]["url"]
-        .take();
+    let url = workspace.run(&format!("cluster up --dir pool --hosts 1 --port {port}"))[0]["url"].take();
     workspace.run("cluster down --dir pool");
     for copy in ["copy", "visited"] {
         assert!(workspace.command("cp", &format!("-a pool {copy}")).status().unwrap().success());

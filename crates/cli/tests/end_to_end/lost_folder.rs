@@ -38,6 +38,10 @@ fn a_job_is_resumed_and_changed_without_its_folder_and_other_weights_are_still_r
     fs::remove_dir_all(workspace.path("models")).unwrap();
     resume("--set priority=3");
     assert_eq!(workspace.ask("status tuned")["priority"], 3);
+    fs::create_dir(workspace.path("jobs")).unwrap();
+    fs::write(workspace.path("jobs/tune.toml"), file.replace("models/base", "latest")).unwrap();
+    std::os::unix::fs::symlink("../models/base", workspace.path("jobs/latest")).unwrap();
+    assert_eq!(digests(&workspace.run("run jobs/tune.toml --dir run --hosts 2")), first[0]);
     refuse("--set model.top_k=3");
     refuse("--set init.path=./elsewhere");
 }
