@@ -254,7 +254,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     if let (Some(id), Ok(Some(_))) =
         (&args.id, folder.map(|it| it.filter(|it| !it.join("config.json").exists())))
         && let Ok(session) = args.pool.connect().await
-        && let Ok(report) = session.client.report(&trimtab_pool::api::by_id(id)).await
+        && let Ok(report) = session.client.report(id).await
         && let Ok(earlier) = JobSpec::parse_saved(&report.job_file)
         && earlier.model.code.is_some()
     {
