@@ -64,3 +64,4 @@
 | [SV9](sv9-waiting-for-room-that-is-there.md) | After a pause, a job waited for disk space that it had. |
 | [SV10](sv10-kept-out-by-its-own-leftovers.md) | The leftovers of a first save kept their job from starting. |
 | [OR18, OR20, SU1](or18-or20-su1-waits-that-remain.md) | Three waits that only an administrator can end (open). |
+| [CI5](own-code-that-loops-on-one-host.md) | A job whose own code looped on one host at a time never failed. |

@@ -18,7 +18,7 @@ fn in_one_task(seconds: u32, uses_processor: bool) -> Work {
 
 fn stuck_ranks(hosts: &[(u32, bool)], usual_s: Option<f64>, times_stuck: u32) -> Vec<usize> {
     let hosts = Vec::from_iter(hosts.iter().map(|&(seconds, uses)| in_one_task(seconds, uses)));
-    let patience = Patience { sees_processor_time: true, usual_s, times_stuck };
+    let patience = Patience { sees_processor_time: true, usual_s, times_stuck, times_endless: 0 };
     stuck(&hosts, &patience).into_iter().map(|(rank, _)| rank).collect()
 }
 
@@ -83,7 +83,8 @@ fn a_deadlock_needs_every_host_to_be_idle_and_waits_longer_for_one_that_builds_a
             (0..seconds).for_each(|_| work.note(Instant::now(), vitals.clone()));
             work
         };
-        let patience = Patience { sees_processor_time: false, usual_s: Some(1.0), times_stuck };
+        let patience =
+            Patience { sees_processor_time: false, usual_s: Some(1.0), times_stuck, times_endless: 0 };
         deadlock(&Vec::from_iter(hosts.iter().map(idle)), &patience, 100 * SECOND).is_some()
     };
     assert!(is_deadlock(&[(60, true), (70, true)], 0) && !is_deadlock(&[(60, true), (70, true)], 1));
@@ -95,7 +96,8 @@ fn a_deadlock_needs_every_host_to_be_idle_and_waits_longer_for_one_that_builds_a
 #[test]
 fn a_load_may_take_as_long_as_its_bytes_keep_coming() {
     for read_s in [0, 500, 5000] {
-        let patience = Patience { sees_processor_time: true, usual_s: None, times_stuck: 0 };
+        let patience =
+            Patience { sees_processor_time: true, usual_s: None, times_stuck: 0, times_endless: 0 };
         let mut hosts = [Work::default(), Work::default()];
         let is_ended = |&second: &u32| {
             for (host, has_heard_files) in hosts.iter_mut().zip([false, second <= read_s]) {
@@ -113,7 +115,11 @@ fn a_host_whose_python_does_not_start_is_stuck() {
         let vitals = Vitals { elapsed: SECOND, is_starting_python: true, ..Vitals::default() };
         let mut work = Work::default();
         (0..seconds).for_each(|_| work.note(Instant::now(), vitals.clone()));
-        !stuck(&[work], &Patience { sees_processor_time: false, usual_s: None, times_stuck }).is_empty()
+        !stuck(
+            &[work],
+            &Patience { sees_processor_time: false, usual_s: None, times_stuck, times_endless: 0 },
+        )
+        .is_empty()
     };
     assert_eq!([is_stuck(11, 0), is_stuck(12, 0), is_stuck(23, 1)], [false, true, false]);
 }
@@ -145,6 +151,20 @@ fn steps_of_ten_minutes_are_not_stalled_by_long_tasks_and_do_not_hide_hangs_for_
         work
     };
     assert_eq!([59, 60].map(|it| waits_for(&idle(it), Some(600.0))), [None, Some("messages")]);
-    let patience = Patience { sees_processor_time: true, usual_s: Some(600.0), times_stuck: 0 };
+    let patience =
+        Patience { sees_processor_time: true, usual_s: Some(600.0), times_stuck: 0, times_endless: 0 };
     assert_eq!([179, 180].map(|it| deadlock(&[idle(it)], &patience, SECOND).is_some()), [false, true]);
+}
+
+#[test]
+fn own_code_that_loops_after_each_start_gets_ever_longer_although_steps_are_saved() {
+    let is_stuck = |seconds, times_endless| {
+        let patience =
+            Patience { sees_processor_time: false, usual_s: Some(1.0), times_stuck: 0, times_endless };
+        !stuck(&[in_one_task(seconds, true), in_one_task(0, true)], &patience).is_empty()
+    };
+    assert_eq!(
+        [is_stuck(20, 0), is_stuck(39, 1), is_stuck(40, 1), is_stuck(600, 5)],
+        [true, false, true, false]
+    );
 }

@@ -5,6 +5,7 @@
 //!   evaluation, is never cut short.
 //! - No generation waits for ever: one in which no host has computed, loaded or written for long is ended, whatever the cause.
 //! - The time allowed to a stuck host doubles until a step is saved, so a computation that is merely slow ends in the end.
+//! - For a job's own code that keeps computing, it doubles across saved steps too, so `torch.timeout_seconds` decides in the end.
 
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ const CALLS_TO_LOAD: u32 = 3;
 /// Hosts that got stuck together report at different moments.
 const TOGETHER: Duration = Duration::from_secs(2);
 const NAMED_HOSTS_MAX: usize = 4;
+pub(super) const ENDLESS: &str = "the computation is frozen or endless: it has kept the others waiting";
 
 /// What a job whose step is overdue waits for.
 #[derive(Clone, Debug, PartialEq)]
@@ -143,6 +145,8 @@ pub(super) struct Patience {
     pub usual_s: Option<f64>,
     /// The generations since the last saved step that have ended with a stuck host or a deadlock.
     pub times_stuck: u32,
+    /// How often the job's own code has lately been found [`ENDLESS`].
+    pub times_endless: u32,
 }
 
 impl Patience {
@@ -189,13 +193,10 @@ pub(super) fn stuck(hosts: &[Work], patience: &Patience) -> Vec<(usize, String)>
         true => UNFINISHED_IN_LONG_STEPS_S.max(UNFINISHED_LONG_STEPS_MAX * usual_s),
         false => f64::INFINITY,
     };
+    let doubling = doubling.max(1 << patience.times_endless.min(16));
     let limit =
         Duration::from_secs_f64((UNFINISHED_STEPS_MAX * usual_s).clamp(UNFINISHED_MIN_S, most_s)) * doubling;
-    past(
-        limit,
-        |work| work.unfinished_for,
-        "the computation is frozen or endless: it has kept the others waiting",
-    )
+    past(limit, |work| work.unfinished_for, ENDLESS)
 }
 
 #[cfg(test)]

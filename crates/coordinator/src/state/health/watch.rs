@@ -58,6 +58,8 @@ pub(crate) struct JobHealth {
     /// How far its hosts had come within their step at the last look, and for how long that had not changed.
     last_progress: (Option<Computing>, f64),
     times_stuck: u32,
+    /// When the job's own code was found endless, since it last went long without that.
+    endless_at: Vec<Instant>,
     pub(super) suspects: BTreeMap<HostId, Suspect>,
     harmless: Harmless,
     slow_alike: SlowAlike,
@@ -223,7 +225,7 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
         let cost_s = charge_suspects(state, job, now, VITALS_EVERY.as_secs_f64());
         outside_holders::test_links(state, job, now);
         loading::test_processors(state, job, now);
-        if !end_if_stuck(state, job) {
+        if !end_if_stuck(state, job, now) {
             if is_worth_regrouping(&state.jobs[job], cost_s) {
                 cost::acquit_bystanders(&mut state.job(job).live.health.suspects);
                 leave_out_suspects(state, job, now);
@@ -452,13 +454,19 @@ pub(super) fn open_case(state: &mut State, case: Case, now: Instant) {
 }
 
 /// Ends the generation as if its stuck hosts had reported a fault, or blames nobody for a deadlock. Says whether it did either.
-fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
+fn end_if_stuck(state: &mut State, job: &JobId, now: Instant) -> bool {
+    const FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
+    let endless_at = &mut state.job(job).live.health.endless_at;
+    if endless_at.last().is_some_and(|&last| now - last > FORGIVEN_AFTER) {
+        endless_at.clear();
+    }
     let JobEntry { record, live } = &state.jobs[job];
-    let JobHealth { members, work, has_committed, times_stuck, .. } = &live.health;
+    let JobHealth { members, work, has_committed, times_stuck, endless_at, .. } = &live.health;
     let patience = Patience {
         sees_processor_time: !record.submission.job.runs_code(),
         usual_s: live.health.usual_step().filter(|_| *has_committed).map(|(step_s, _)| step_s),
         times_stuck: *times_stuck,
+        times_endless: endless_at.len() as u32,
     };
     let stuck =
         deadline::stuck(work, &patience).into_iter().map(|(rank, why)| (members[rank].0.clone(), why));
@@ -468,11 +476,14 @@ fn end_if_stuck(state: &mut State, job: &JobId) -> bool {
     if stuck.is_empty() && deadlock.is_none() {
         return false;
     }
+    let is_endless =
+        record.submission.job.runs_code() && stuck.iter().any(|(_, why)| why.starts_with(deadline::ENDLESS));
     for (host, why) in stuck {
         state.order([Order::Relay(host, Report::Failed(Fault::Stuck(why)))]);
     }
     let health = &mut state.job(job).live.health;
     health.times_stuck += 1;
+    health.endless_at.extend(is_endless.then_some(now));
     health.end_generation();
     if deadlock.is_some() {
         health.deadlock = deadlock;
