@@ -522,6 +522,34 @@ def test_a_global_switch_around_the_experts_is_stopped(trial):
         worker.run_without_host(worker.start_pass(1, 7, tokens_BS, tokens_BS, True))
 
 
+def test_a_saved_job_whose_experts_read_a_global_schedule_is_stopped(trial, tmp_path):
+    code = """
+        FACTOR = 1.0
+
+        def scaled(rows):
+            return {} * rows
+
+        class Scaled(Expert):
+            def forward(self, rows):
+                return scaled(super().forward(rows))
+
+        class MyBlock(Block):
+            def __init__(self):
+                super().__init__(Scaled)
+
+            def forward(self, x):
+                global FACTOR
+                FACTOR = 1 + current_step() / 4
+                return super().forward(x)
+        """
+    # An earlier release's trial did not see what the experts read through a function.
+    job = JOB | {"is_trial": False, "observed": trial(code.format(1))["observed"]}
+    (tmp_path / "model.py").write_text(HEADER + textwrap.dedent(code.format("FACTOR")))
+    worker, tokens_BS = Worker(build(job), job), torch.arange(16)[None]
+    with pytest.raises(UnsupportedModel, match="the global variable FACTOR is changed around"):
+        worker.run_without_host(worker.start_pass(1, 3, tokens_BS, tokens_BS, True))
+
+
 def test_a_job_whose_trial_did_not_see_methods_may_still_choose_one_late(tmp_path, monkeypatch):
     code = """
         class Kernels:
