@@ -793,3 +793,40 @@ After the majority rule, none of 300 seeds caught two of the planted bugs. Their
 - **An old lease is trusted.** A leader without a majority answers nothing, which hid the bug. The plant now skips that check too, and seed 54 catches it.
 - **No fencing.** The plant read the record once and then swapped, so it still failed whenever the record changed in between. It now tries until it has overwritten the record, and seed 57 catches it.
   Scenarios of nothing but frozen or isolated leaders had not caught the old plant in 100 seeds.
+
+## Verdicts on the changes since `1e2aad9c`
+
+An independent reviewer, a model, who wrote none of them, read the changes to existing tests, helpers, the simulator and the audit up to `e6428b9d`. It ran nothing.
+It read only some of the new tests: above all the expected failures, and those that sleep or signal. These **objections stand.**
+
+| Test | Its weakness | What would be as strict |
+|---|---|---|
+| `the_last_save_of_partners_that_leave_costs_them_no_hand_over`, which is new | Its cases of 24 s **lost the job** with the simulator's usual buffers of 1 MiB, and it now has 8 KiB. That models a large job, but a real socket can buffer a small job's whole shard. So the first form was not shown to be wrong. | Those cases with 1 MiB, as an expected failure. |
+| `test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned`, and the test of a compiled metric | They write by hand what the trial should have found. No test shows that the trial offers `may_detach_metrics`, and the first no longer covers a job without `observed`. | Take `observed` from the trial, and keep the old case as an expected failure. |
+
+These were **weaker, and their authors tightened them** after the review.
+
+| Test | Its weakness | What it demands now |
+|---|---|---|
+| Two new tests of planted bugs in `random_departures.rs` | They were removed without a word when the seeds caught nothing. | Scripts in `departures.rs` catch both bugs. CI's seeds are shown to catch only the third. |
+| `the_interval_may_change_between_pauses_kills_and_the_loss_of_the_store` | A stop now saves finished steps, so it froze the server first, and no longer lost the store after an ordinary stop. | It plays both endings. |
+| The expected failures of Gemma 4's export and of a compiled metric | They were gone, though both faults remain for saved jobs. | Both are back, with their known issues. |
+| `test_a_lost_job_of_an_earlier_version_goes_on_once_it_is_submitted_again` | It names a key that those versions lacked. | `an_own_model_that_began_without_finer_integers_goes_on_from_its_unchanged_job_file` binds the unchanged file, though without a pool. |
+| The new tests of a frozen server and of a second store | One accepted any cause that names the server, and the other any 404. | No host may be blamed, and a unit test forces the standstill. A 404 counts only after a 503, and the token must be refused. |
+| The new tests of a revocation during a wait, of a full bucket and of the restored job `split` | The first could pass by a race, the second ignored a failed prune, and the third skipped `verify`. | A later request is answered first, a prune with room must succeed, and `verify` must find nothing. |
+
+All others are **accepted.** Most only follow a new name or field. These needed a judgement.
+
+| Change | Why it is accepted |
+|---|---|
+| Five tests no longer take a job file without a key for the job that named it. | They demanded UP9. Jobs that really lack those keys are tested in `crates/job/tests` and `test_default_precision.py`. |
+| Pools with users have a data root. Those with hung data have administrators instead. | A root refuses the pipe that stands for a hung mount, and budgets ignore roles. The assertions are the same. |
+| Phases take longer in `a_file_that_a_drop_log_has_twice…` and around orders in `forgotten/steps.rs`. | A pause or a submission saves finished steps, so the old timing need not set the scene. The assertions stay, and new ones check the scene. |
+| Sleeps became waits for a standstill, for the archive's first check and for a client's read. | They secure what was assumed, and have limits. |
+| CI gives property tests, the fuzzing and PyTorch a fixed seed. | One run is as strict. Repeated runs no longer try new cases, so `TRIMTAB_TEST_SEED` has to be varied by hand. |
+| `every_copy_of_a_log_entry_is_damaged` allows a stall at a later step. | That step must be on the disks, and the job still may not go back. |
+| The test of a prune that is stopped for a day is gone. | Its successor stops a whole prune for weeks, at the request that the old look at the clock could not protect. |
+| `archive_runs.rs` has jobs of 20,000 steps in place of 100,000. | The tests stop them long before. The number only made them ask for 7.6 GiB. |
+| `many_short_phases…` expects 95 and 47 sequences in place of 96 and 48. | Both are still exact, and within one of the share. The fault gave none. |
+| A table of pandas beside a tiny script is refused, and an added source is compared by its bytes. | The first had demanded CT12, and the second is as strict. |
+| `test_old_pools.py` leaves `1e2aad9c` out of the test of steps without a job file. | The two older releases are judged as before. |
