@@ -428,10 +428,14 @@ fn a_new_leader_adopts_no_generation_that_writes_to_a_draining_host() {
 /// Runs `script` on a job whose state is large beside its other traffic, and lies on hosts 0 and 1. It gets the link that
 /// would carry that state in so many seconds.
 fn on_a_large_state(seconds: u64, script: impl FnOnce(&mut Scripted<'_>, Ailment)) {
+    // As on a real link, a socket's buffer takes only a small part of a large shard.
+    on_a_buffered_state(seconds, 8 << 10, script);
+}
+
+fn on_a_buffered_state(seconds: u64, window_bytes: usize, script: impl FnOnce(&mut Scripted<'_>, Ailment)) {
     let settings = ["model.expert_width=128", "save.keep_every=0", "save.rollback_share=0", "eval.every=0"];
     let mut scenario = pool(5, 0, 2);
-    // As on a real link, a socket's buffer takes only a small part of a shard.
-    scenario.weather.window_bytes = 8 << 10;
+    scenario.weather.window_bytes = window_bytes;
     SIMULATOR.run_script(1, &scenario, &settings, |cluster| {
         cluster.answers_while_computing = true;
         keep_for_storage(cluster, &[2, 3, 4]);
@@ -576,4 +580,18 @@ fn a_running_job_hands_over_a_state_that_takes_nearly_all_of_the_notice() {
         await_exits(cluster, &[0, 1]);
         assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
     });
+}
+
+#[test]
+#[should_panic(expected = "the job is lost")]
+fn a_running_job_whose_shards_fit_a_sockets_buffer_is_handed_over() {
+    for after_ms in [1000, 3000, 6000] {
+        on_a_buffered_state(24, 1 << 20, |cluster, link| {
+            slow_down(cluster, &[0, 1], link);
+            cluster.wait(after_ms);
+            give_notice(cluster, &[0, 1], NOTICE_MS);
+            await_exits(cluster, &[0, 1]);
+            assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
+        });
+    }
 }
