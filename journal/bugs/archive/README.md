@@ -69,3 +69,4 @@
 | [AR21](ar21-a-killed-prune-leaves-a-damaged-index.md) | A killed prune could leave only the damaged copy of an index. |
 | [AR6, AR7, E31](ar6-ar7-e31-verify-waits-for-a-frozen-process.md) | `verify` waited for a frozen host or recomputation. |
 | [OP2, OP9](op2-op9-a-job-that-old-hosts-cannot-read.md) | Hosts of the earlier release got a job that they could not read. |
+| [LA1, LA2](la1-la2-restores-that-were-no-longer-refused.md) | Two restores were no longer refused, and the first is still open. |

@@ -1,4 +1,4 @@
-//! Known issues of planning and of local pools. Each test asserts the promise, and is expected to fail.
+//! Known issues of planning, restores and local pools. Each test asserts the promise, and is expected to fail.
 
 use crate::support::{Workspace, is_alive};
 
@@ -26,4 +26,16 @@ fn a_ramp_is_planned_for_its_largest_size() {
             before.rsplit(' ').next().unwrap().parse::<u32>().unwrap()
         });
     assert!(ramp >= constant, "the ramp has fewer replica groups");
+}
+
+#[test]
+#[should_panic(expected = "the earlier step passes for the newest")]
+fn a_plain_restore_is_no_repeat_of_one_that_named_a_step() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id first --set save.keep_every=4 --dir pool");
+    workspace.ask("archive first");
+    workspace.ask("restore first --id second --step 4");
+    let is_refused = workspace.try_run("restore first --id second --dir pool").status == Some(2);
+    assert!(is_refused || workspace.saved_step("second") == 12, "the earlier step passes for the newest");
 }

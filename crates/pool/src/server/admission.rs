@@ -165,7 +165,7 @@ fn trainers(leader: &Leader) -> Vec<HostView> {
 pub(super) fn check_fits(leader: &Leader, job: &Job, earlier: Option<&JobView>) -> Result<(), ApiError> {
     job.spec.check_cost().map_err(ApiError::invalid)?;
     let hosts = trainers(leader);
-    if job.spec.save.copies < copies_min(leader) {
+    if job.spec.save.copies < copies_min(leader.hosts().iter().filter(is_lasting)) {
         return Err(ApiError::invalid(
             "`save.copies` is 1: set it to 2 or more, since this pool has the hosts",
         ));
@@ -213,10 +213,10 @@ fn is_lasting(host: &&HostView) -> bool {
 }
 
 /// The fewest that a job may ask for. `run --hosts 1` asks for one, however many disks its folder has.
-fn copies_min(leader: &Leader) -> usize {
+fn copies_min<'a>(hosts: impl Iterator<Item = &'a HostView>) -> usize {
     // A disconnected host may come back.
     let may_train = |host: &&HostView| host.info.as_ref().is_none_or(|info| info.threads > 0);
-    leader.hosts().iter().filter(is_lasting).filter(may_train).count().clamp(1, 2)
+    hosts.filter(may_train).count().clamp(1, 2)
 }
 
 /// Makes a job that another pool has admitted keep this pool's rules. It is not refused, since its steps may be all that is
@@ -227,7 +227,7 @@ pub(super) fn admit_restored(roots: &DataRoots, leader: &Leader, job: &mut Job) 
     let wanted = default_hosts(leader, &job.spec);
     job.spec.hosts.get_or_insert(wanted);
     let copies = &mut job.spec.save.copies;
-    *copies = (*copies).min(copies_max.unwrap_or(usize::MAX)).max(copies_min(leader));
+    *copies = (*copies).min(copies_max.unwrap_or(usize::MAX)).max(copies_min(hosts.iter()));
     add_second_copy(leader, job);
     // Only a job of one host is valid with one copy.
     if job.spec.save.copies == 1 {
