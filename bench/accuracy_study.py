@@ -74,12 +74,13 @@ JOBS = {
     "wide": f"{WIDE} model.hidden=256 model.heads=4 model.expert_width=32 model.seq_len=512 steps=200 optimizer.lr=0.002",
     "top-1": TOP_1,
     "top-1-fast": f"{TOP_1} optimizer.lr=0.01",
+    "top-1-large-batch": f"{TOP_1} optimizer.lr=0.01 tokens_per_step=131072",
     "sharp": f"{MANY} {one_source_at_a_time(50, 8)}",
     "long": f"{WIDE} model.hidden=512 model.heads=8 model.expert_width=64 model.seq_len=1024 steps=1000 "
     "optimizer.lr=0.001 eval.every=50 save.every=50",
 }
 VOCABULARIES = {"six-long-sequences-reef": ("reference-32k", 32_768)}
-VOCABULARIES |= dict.fromkeys(["top-1", "top-1-fast"], ("reference-bytes", 256))
+VOCABULARIES |= dict.fromkeys(["top-1", "top-1-fast", "top-1-large-batch"], ("reference-bytes", 256))
 
 
 def rule_settings(rule):

@@ -32,7 +32,7 @@ class SmallPool:
 
     def start_host(self, name, **variables):
         flags = [f"--rack={name}", f"--servers={NODES}", "--threads=1"]
-        self.start("host", name, *flags, env=os.environ | variables)
+        return self.start("host", name, *flags, env=os.environ | variables)
 
     def kill_server(self):
         self.server.kill()

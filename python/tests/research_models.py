@@ -811,8 +811,8 @@ LATE = {
         """, cause="in step 5, the optimizer couples tensors"),
 }
 
-# No later pass reads what these change, yet the guard fails their jobs.
-UNREAD = {
+# The next step assigns what these change before it reads that.
+OVERWRITTEN = {
     "function_of_a_class_that_every_pass_assigns": Case("""
         def sharpen(logits):
             return logits
@@ -843,6 +843,9 @@ UNREAD = {
                 finish = sharper if current_step() in (4, 5) else sharpen
                 return finish(super().forward(tokens))
         """),
+}
+# No later pass depends on what this changes, yet the guard fails its job.
+UNREAD = {
     "count_that_nothing_reads": Case("""
         class Counted:
             def __init__(self, method):
@@ -880,7 +883,6 @@ GLOBAL_MODULE = Case("""
             return sharpen(super().forward(tokens))
     """, cause=r"variable sharpen\['scale'\] changes in step 4")
 
-# A job trains these as something else, and says nothing.
 MIXES_LARGE_BATCHES = """
     class MyNet(Net):
         def forward(self, tokens):
@@ -888,5 +890,19 @@ MIXES_LARGE_BATCHES = """
             return self.head(self.norm(self.blocks(x + 9 * (x - x.mean(0)) * (len(tokens) >= 8 and {}))))
     """
 LATE["sequences_mixed_in_large_batches"] = Case(MIXES_LARGE_BATCHES.format(True), "mixes sequences")
-# The trial's whole batch has random tokens, and no check of real ones has as many sequences as a step.
-UNSEEN = {"sequences_mixed_in_large_batches_of_text": MIXES_LARGE_BATCHES.format("bool(tokens.max() < 128)")}
+LATE["sequences_mixed_in_large_batches_of_text"] = Case(MIXES_LARGE_BATCHES.format("bool(tokens.max() < 128)"), "mixes sequences")
+LATE["sequences_mixed_in_a_large_batch_of_one_step"] = Case(
+    MIXES_LARGE_BATCHES.format("current_step() == 5"), "mixes sequences in step 5"
+)
+UNREAD |= OVERWRITTEN
+# A job trains this as something else, and says nothing.
+UNSEEN = {
+    "gradients_mixed_in_large_batches": """
+        class MyNet(Net):
+            def forward(self, tokens):
+                x = self.embedding(tokens)
+                if x.requires_grad and len(tokens) >= 8:
+                    x.register_hook(lambda it: it.roll(1, 0))
+                return self.head(self.norm(self.blocks(x)))
+        """
+}

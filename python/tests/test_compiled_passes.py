@@ -7,10 +7,9 @@ import textwrap
 import pytest
 import torch
 from research_models import COMMON
-from test_trial import JOB
+from test_trial import JOB, trial  # noqa: F401
 from test_what_a_job_gives import STACKED
 
-from trimtab.torch import UnsupportedModel
 from trimtab.torch._worker.worker import Worker, build
 
 
@@ -58,20 +57,20 @@ def test_experts_get_their_gradient_if_all_before_them_is_frozen(run):
     assert run(code, is_compiled=True)[1][-2:] == [("output_gradient", 1), ("output_gradient", 0)]
 
 
-@pytest.mark.xfail(strict=True, raises=UnsupportedModel, reason="see docs/known-issues.md")
 def test_a_compiled_router_may_make_the_same_call_as_its_choice_in_only_some_passes(run):
     code = STACKED.format(before="if current_step() == 5: log_metric('best', scores.topk(2).values)", more="")
-    run(code, is_compiled=True)
+    (loss, stops, _), wanted = run(code, is_compiled=True), run(STACKED.format(before="pass", more=""), is_compiled=False)
+    assert (loss, stops) == (pytest.approx(wanted[0], rel=1e-5), wanted[1])
 
 
 @pytest.mark.parametrize(
-    "observed",
+    "is_accepted",
     [
-        pytest.param('{"detaches_metrics":true}', id="new_job"),
-        pytest.param("{}", id="saved_job", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")),
+        pytest.param(True, id="new_job"),
+        pytest.param(False, id="saved_job", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")),
     ],
 )
-def test_a_metric_with_an_infinite_slope_leaves_the_compiled_gradients_finite(run, observed):
+def test_a_metric_with_an_infinite_slope_leaves_the_compiled_gradients_finite(run, trial, is_accepted):
     code = """
         class MyMixer(Attention):
             def forward(self, x):
@@ -79,6 +78,9 @@ def test_a_metric_with_an_infinite_slope_leaves_the_compiled_gradients_finite(ru
                 log_metric("size", (mixed - mixed.detach()).square().sum().sqrt())
                 return mixed
     """
+    observed = trial(code, {"compile": True}, header=COMMON)["observed"]
+    # As `JobSpec::accept_running_as_written` does.
+    observed = observed.replace("may_detach_metrics", "detaches_metrics") if is_accepted else observed
     assert all(it.isfinite().all() for it in run(code, is_compiled=True, observed=observed)[2])
 
 

@@ -3,12 +3,11 @@
 import os
 import re
 import signal
-import socket
 import subprocess
 
 import pytest
 from playwright.sync_api import expect
-from test_monitoring import PATIENCE_S, PROGRAM, Pool, eventually, page  # noqa: F401
+from test_monitoring import PROGRAM, Pool, eventually, page  # noqa: F401
 
 SMALL = ["--set=model.experts=4", "--set=tokens_per_step=64", "--hosts=1"]
 
@@ -24,7 +23,8 @@ def pool(tmp_path_factory):
         pool.submit("long", *SMALL, "--set=eval.every=400", "--id=long", "--no-wait")
         while not (saved_step(pool, "long") > 500 and saved_step(pool, "long") % 400 > 100):
             pool.ask("resume", "long")
-            eventually(lambda: (step := saved_step(pool, "long")) > 500 and step % 400 > 100)
+            while not ((step := saved_step(pool, "long")) > 500 and step % 400 > 100):
+                eventually(lambda step=step: saved_step(pool, "long") > step)
             pool.ask("pause", "long")
         yield pool
     finally:
@@ -193,24 +193,3 @@ def test_an_open_page_follows_a_new_leader_which_knows_nothing_of_an_absent_disk
         if successor:
             successor.kill()
         pool.ask("cluster", "down")
-
-
-class TokenLeak(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=TokenLeak, reason="see docs/known-issues.md")
-def test_whoever_takes_the_port_of_a_server_gets_no_token_from_an_open_page(tmp_path, page):  # noqa: F811
-    pool = Pool(tmp_path)
-    try:
-        page.goto(f"{pool.url}/#/hosts&token={pool.token}")
-        expect(page.locator("#connection")).to_contain_text("live")
-        page.evaluate("console.warn = () => {}")
-    finally:
-        pool.ask("cluster", "down")
-    with socket.create_server(("127.0.0.1", int(pool.url.rsplit(":")[-1]))) as listener:
-        listener.settimeout(PATIENCE_S)
-        while not (request := listener.accept()[0].recv(1 << 16)):
-            pass
-    if pool.token.encode() in request:
-        raise TokenLeak

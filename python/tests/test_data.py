@@ -395,6 +395,30 @@ def test_cutting_text_into_pieces_changes_no_token_where_a_tokenizer_marks_the_s
     assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1"), wanted)
 
 
+@pytest.mark.parametrize("start", ["normalizer", "pre-tokenizer"])
+def test_an_end_of_text_token_within_a_document_does_not_start_another(tmp_path, start):
+    tokenizer = llama_2_style_tokenizer(tmp_path / "llama", start)
+    documents = ["class</s>thing", "</s>class</s> thing" * 9000, "class"]
+    source = write_jsonl(tmp_path / "text.jsonl", ({"text": it} for it in documents))
+    trimtab.prepare(tmp_path / "data", {"text": source}, tokenizer=tmp_path / "llama")
+    wanted = [token for it in documents for token in [*tokenizer.encode(it, add_special_tokens=False).ids, 2]]
+    assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1"), wanted)
+
+
+@pytest.mark.parametrize("unit", ["class</s>", "</s></s>c", "a</s>\n</s>s "])
+def test_a_cut_beside_a_normalized_end_of_text_token_changes_no_token(tmp_path, unit):
+    llama_2_style_tokenizer(tmp_path / "llama")
+    file = json.loads((path := tmp_path / "llama/tokenizer.json").read_text())
+    file["added_tokens"][2]["normalized"] = True
+    path.write_text(json.dumps(file))
+    documents = ["s" * shift + unit * 15_000 + "s" for shift in range(len(unit))]
+    source = write_jsonl(tmp_path / "text.jsonl", ({"text": it} for it in documents))
+    trimtab.prepare(tmp_path / "data", {"text": source}, tokenizer=path)
+    encoded = Tokenizer.from_file(str(path)).encode_batch(documents, add_special_tokens=False)
+    wanted = [token for it in encoded for token in [*it.ids, 2]]
+    assert np.array_equal(np.fromfile(tmp_path / "data/text.tokens", "u1"), wanted)
+
+
 @pytest.mark.parametrize("has_bos", [False, True])
 def test_an_export_encodes_text_as_its_data_has_it(tmp_path, has_bos):
     tokenizer = llama_2_style_tokenizer(tmp_path / "llama")

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from pathlib import Path
 
 import pytest
@@ -74,14 +75,30 @@ def test_a_run_that_is_steered_has_the_same_history_while_hosts_are_killed(tmp_p
 
     killer = threading.Thread(target=kill_hosts, args=(tmp_path / "rough/pool", kills, has_ended))
 
-    def await_all_copies():
+    def read_during_kills():
         has_ended.set()
         killer.join()
-        run("sh", "until trimtab verify wide --dir pool; do sleep 0.2; done", tmp_path / "rough", shell_env)
+        folder, deadline = tmp_path / "rough", time.monotonic() + 120
+
+        def ask(line, victim=None):
+            command = ["trimtab", *line.split(), "--json", "--dir", "pool"]
+            with subprocess.Popen(command, cwd=folder, env=shell_env, stdout=subprocess.PIPE) as asking:
+                if victim is not None:
+                    processes = json.loads((folder / "pool/cluster.json").read_text())["processes"]
+                    os.kill(next(it["pid"] for it in processes if it["id"] == victim), signal.SIGKILL)
+                return [json.loads(it) for it in asking.stdout]
+
+        assert ask("steps wide --fields tokens,loss,digest", "h0") == calm
+        (found,) = ask("verify wide", "h1")
+        while found["problems"]:
+            for problem in found["problems"]:
+                assert re.search(r"has \d of 2 copies$|was lost before all|cannot be reached", problem)
+            assert time.monotonic() < deadline, found
+            (found,) = ask("verify wide")
 
     killer.start()
     try:
-        assert history(tmp_path / "rough", await_all_copies) == calm and kills
+        assert history(tmp_path / "rough", read_during_kills) == calm and kills
     finally:
         has_ended.set()
 

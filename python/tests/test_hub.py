@@ -13,6 +13,7 @@ import random_models
 import test_upcycle
 import torch
 from peft import LoraConfig, get_peft_model
+from test_data import write_jsonl
 
 import trimtab
 from trimtab._job_file import settings
@@ -48,6 +49,12 @@ def assert_is_fetched_whole(tmp_path, name="lab/dense"):
     assert files(cached(tmp_path)) == files(tmp_path / "dense")
 
 
+def fetch_as_an_earlier_release(hub, tmp_path):
+    hub.lists_sizes = False
+    assert_is_fetched_whole(tmp_path)
+    shutil.rmtree(cached(tmp_path).parent / ".whole", ignore_errors=True)
+
+
 FAULTS = {
     "cut": lambda request, body: request.reply(200, body[: len(body) // 2], {"Content-Length": len(body)}),
     "cut without a length": lambda request, body: request.reply(
@@ -71,6 +78,37 @@ def test_a_fetch_outlasts_a_fault(hub, dense, tmp_path, fault, lists_sizes):
     assert not any(hub.faults.values())
     if fault.startswith("cut"):
         assert hub.requests[-1][:2] == (WEIGHTS, (dense / WEIGHTS).stat().st_size // 2)
+
+
+@pytest.mark.parametrize("name", [TEMPLATE, WEIGHTS, "config.json"])
+def test_a_file_that_an_earlier_release_cut_short_is_fetched_again(hub, dense, tmp_path, name):
+    fetch_as_an_earlier_release(hub, tmp_path)
+    (cached(tmp_path) / name).write_bytes((dense / name).read_bytes()[:-12])
+    assert_is_fetched_whole(tmp_path)
+
+
+def test_a_cache_without_sizes_keeps_its_edits_and_needs_no_hub(hub, dense, tmp_path):
+    fetch_as_an_earlier_release(hub, tmp_path)
+    (cached(tmp_path) / TEMPLATE).write_text("{{ messages }}")
+    hub.faults[TEMPLATE], hub.requests = [FAULTS["unavailable"]], []
+    for number in range(3):
+        trimtab.upcycle("lab/dense", out := tmp_path / str(number), experts=2)
+        assert (out / TEMPLATE).read_text() == "{{ messages }}"
+    assert len(hub.requests) == 2
+
+
+@pytest.mark.parametrize("is_earlier", [False, True])
+@pytest.mark.parametrize("edited", ["{{ messages }}", "{{ messages }}\n", "{{ messages }}\n<"])
+def test_a_template_whose_end_was_deleted_is_never_lost(hub, dense, tmp_path, recwarn, is_earlier, edited):
+    (dense / TEMPLATE).write_text(whole := "{{ messages }}\n<think>")
+    fetch_as_an_earlier_release(hub, tmp_path) if is_earlier else assert_is_fetched_whole(tmp_path)
+    (cached(tmp_path) / TEMPLATE).write_text(edited)
+    trimtab.upcycle("lab/dense", out := tmp_path / "out", experts=2)
+    looks_cut = is_earlier and edited.endswith("<")
+    assert (out / TEMPLATE).read_text() == (whole if looks_cut else edited)
+    kept = cached(tmp_path).with_suffix(f".{TEMPLATE}") if looks_cut else cached(tmp_path) / TEMPLATE
+    assert kept.read_text() == edited
+    assert any(TEMPLATE in str(it.message) for it in recwarn) == is_earlier
 
 
 def test_weights_with_another_hash_are_fetched_again(hub, dense, tmp_path):
@@ -137,12 +175,74 @@ def test_offline_a_model_comes_from_the_cache_of_transformers(hub, dense, tmp_pa
         if has_weights or file.name != WEIGHTS:
             (snapshot / file.name).symlink_to(file)
     monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    (marks := home / ".no_exist" / mock_hub.COMMIT).mkdir(parents=True)
+    for name in ("tokenizer_config.json", "tokenizer.json"):
+        with pytest.raises(trimtab.BadInput, match=f"lab/dense without its {name}.*{snapshot}"):
+            assert_is_fetched_whole(tmp_path)
+        (marks / name).touch()
     if not has_weights:
         with pytest.raises(trimtab.BadInput, match=f"HF_HUB_OFFLINE forbids fetching .*{WEIGHTS}"):
             assert_is_fetched_whole(tmp_path)
         monkeypatch.delenv("HF_HUB_OFFLINE")
     assert_is_fetched_whole(tmp_path)
     assert [name for name, *_ in hub.requests] == ([] if has_weights else ["listing", WEIGHTS])
+
+
+def test_a_job_that_has_begun_goes_on_offline_without_a_file_that_was_not_fetched(hub, tmp_path, monkeypatch):
+    trimtab.prepare(tmp_path / "data", {"json": Path(sysconfig.get_path("stdlib")) / "json"}, vocab=300)
+    hub.models["dense"] = random_models.save("mixtral", 1, tmp_path / "mixtral")
+    (hub.models["dense"] / TEMPLATE).write_text("{{ messages }}")
+    keys = {"steps": 1, "tokens_per_step": 64, "model.seq_len": 32, "eval.tokens": 64}
+    sets = [
+        f"--set={it}" for it in settings(keys | {"data.path": tmp_path / "data", "init.path": "lab/dense"})
+    ]
+
+    def run_in(folder):
+        return subprocess.run(
+            [find_program(), "run", "/dev/null", *sets, f"--dir={tmp_path / folder}"], check=False
+        ).returncode
+
+    assert run_in("begun") == 0
+    (cached(tmp_path) / TEMPLATE).unlink()
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+    assert (run_in("begun"), run_in("new")) == (0, 2)
+
+
+def test_offline_only_tools_need_the_template_that_an_earlier_release_left_out(hub, tmp_path, monkeypatch):
+    text = {"json": Path(sysconfig.get_path("stdlib")) / "json"}
+    trimtab.prepare(tmp_path / "first", text, vocab=300)
+    hub.models["dense"] = model = random_models.save("mixtral", 1, tmp_path / "mixtral")
+    shutil.copy(tmp_path / "first/tokenizer.json", model)
+    (model / TEMPLATE).write_text("{% for m in messages %}{{ m.content }}{% endfor %}")
+    (model / "additional_chat_templates").mkdir()
+    (model / "additional_chat_templates/tool_use.jinja").write_text(
+        "{{ tools }}" + (model / TEMPLATE).read_text()
+    )
+    trimtab.prepare(tmp_path / "online", text, tokenizer="lab/dense")
+    shutil.rmtree(cached(tmp_path) / "additional_chat_templates")
+    shutil.copytree(model, cached(tmp_path), ignore=shutil.ignore_patterns("add*"), dirs_exist_ok=True)
+    monkeypatch.setenv("HF_HUB_OFFLINE", "1")
+
+    def prepare_chat(name, **others):
+        record = {"messages": [{"role": it, "content": "Yes"} for it in ("user", "assistant")], **others}
+        source = write_jsonl(tmp_path / "chat.jsonl", [record] * 200)
+        trimtab.prepare(tmp_path / name, {"chat": source}, tokenizer="lab/dense")
+
+    with pytest.warns(trimtab.TrimtabWarning, match="tool_use.jinja"):
+        prepare_chat("data")
+    keys = {
+        "steps": 1,
+        "tokens_per_step": 64,
+        "model.seq_len": 32,
+        "eval.tokens": 64,
+        "init.path": "lab/dense",
+    }
+    sets = [f"--set={it}" for it in settings(keys | {"data.path": tmp_path / "data"})]
+    subprocess.run([find_program(), "run", "/dev/null", *sets, f"--dir={tmp_path / 'new'}"], check=True)
+    with pytest.raises(trimtab.BadInput, match="line 1 .*tool_use"):
+        prepare_chat("tools", tools=[{"name": "f"}])
+    monkeypatch.delenv("HF_HUB_OFFLINE")
+    prepare_chat("tools", tools=[{"name": "f"}])
 
 
 def test_one_file_of_weights_comes_before_shards_as_in_transformers(hub, dense, tmp_path):

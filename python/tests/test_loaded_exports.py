@@ -163,3 +163,13 @@ def test_a_loaded_model_and_its_copies_keep_the_files_beside_their_code(path, ro
     shutil.rmtree(folder)
     gc.collect()
     assert all(torch.equal(it(TOKENS), wanted) for it in models)
+
+
+def test_a_built_in_model_of_any_width_runs_when_it_is_loaded(root):
+    model = {"layers": 1, "hidden": 32, "seq_len": 32, "expert_width": 42}
+    job = {"name": "odd", "steps": 1, "tokens_per_step": 256, "data": {"path": root / "data"}, "model": model}
+    with trimtab.Cluster(root / "odd", hosts=2, data_roots=[root]) as pool:
+        trained = pool.submit(job)
+        trained.wait()
+        loaded, _ = trained.load()
+    assert loaded(TOKENS).logits.isfinite().all()

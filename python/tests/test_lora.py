@@ -124,7 +124,20 @@ def test_an_adapter_with_a_base_that_is_finer_than_bfloat16_is_the_merged_model(
         random_models.load(tmp_path / "merged").state_dict(), theirs.state_dict(), atol=1e-6, rtol=0
     )
 
-    cluster.submit(keys | {"model.frozen_in_f32": "none"}).wait(timeout=600).export(tmp_path / "rounded")
+    rounded = cluster.submit(keys | {"model.frozen_in_f32": "none"}).wait(timeout=600)
+    with pytest.warns(trimtab.TrimtabWarning, match="Round the base's parameters likewise"):
+        rounded.export(tmp_path / "of-rounded", adapter=True)
+    with pytest.warns(trimtab.TrimtabWarning, match="Round the base's parameters likewise"):
+        rounded.fork(set={"steps": 4}).wait(timeout=600).export(tmp_path / "of-its-fork", adapter=True)
+    rounded.export(tmp_path / "rounded")
+    theirs = random_models.load(base)
+    for name, p in theirs.named_parameters():
+        if not name.endswith("e_score_correction_bias"):
+            p.data = p.data.bfloat16().float()
+    theirs = PeftModel.from_pretrained(theirs, tmp_path / "of-rounded").merge_and_unload()
+    torch.testing.assert_close(
+        random_models.load(tmp_path / "rounded").state_dict(), theirs.state_dict(), atol=1e-6, rtol=0
+    )
     routers = [
         it
         for name, it in load_file(tmp_path / "rounded/model.safetensors").items()

@@ -273,6 +273,8 @@ def test_a_lost_host_shows_without_reloading(pool, running, page):
     page.get_by_text("Log", exact=True).click()
     expect(page.locator(".log .warn").filter(has_text="h2").first).to_be_visible()
     page.get_by_role("link", name="Hosts").click()
+    # The job's page, whose rows also name the host, stays until the browser has followed the link.
+    expect(page.get_by_role("cell", name="h2 left")).to_have_count(0)
     expect(page.get_by_role("row", name="h2")).to_contain_text("down")
 
 

@@ -110,6 +110,26 @@ class Checks:
         assert router.demand.sum() == 2 * 2 * 4 * 40 and seen[0] is positions_T
         with pytest.raises(ValueError, match="steered already"):
             self.steer(trainer.model)
+        self.a_steered_deepseek_is_converted_to_transformers()
+
+    def a_steered_deepseek_is_converted_to_transformers(self):
+        from torch.distributed import pipelining
+
+        # The model's package imports these of a newer torch, and the conversion does not use them.
+        for name in "PipelineStageInfo", "analyze_pipeline_activation_liveness":
+            vars(pipelining).setdefault(name, None)
+        from torchtitan.config.parallelism import ParallelismConfig
+        from torchtitan.models.deepseek_v3 import build_model_config
+
+        from trimtab.torch.torchtitan import steered
+
+        def converted_names(config):
+            with torch.device("meta"):
+                model = config.build()
+            return set(type(model).state_dict_adapter_cls(config, None).to_hf(model.state_dict()))
+
+        config = build_model_config("debugmodel", parallelism=ParallelismConfig(), seq_len=64)
+        assert converted_names(steered(config)) == converted_names(config)
 
     def only_in_megatron(self):
         """With a capacity factor each rank is evened by itself unasked, and padding pushes out no real token."""
@@ -130,6 +150,12 @@ class Checks:
             model.config, moe_enable_routing_replay=True
         )
         with pytest.raises(ValueError, match="moe_enable_routing_replay"):
+            self.steer(model)
+        model.decoder.layers[0].mlp.router.score_function = "softmax"
+        model.decoder.layers[0].mlp.router.config = dataclasses.replace(
+            model.config, moe_router_num_groups=4, moe_router_group_topk=1, moe_router_pre_softmax=False
+        )
+        with pytest.raises(ValueError, match="by their logits"):
             self.steer(model)
 
 

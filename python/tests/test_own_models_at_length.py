@@ -444,3 +444,29 @@ def test_a_loss_that_is_divided_by_its_batchs_targets_fails_the_job_on_chat_data
     with pytest.raises(trimtab.JobFailed, match="depends on which targets of the others are -100"):
         pool.submit(keys | chat[0]).wait()
     pool.submit(keys | {"steps": 1}).wait()
+
+
+def test_experts_follow_a_global_schedule_in_workers_that_run_no_pass(root, tmp_path, keys_of):
+    keys = keys_of("""
+        FACTOR = 1.0
+
+        def scaled(rows):
+            return FACTOR * rows
+
+        class Scaled(Expert):
+            def forward(self, rows):
+                return scaled(super().forward(rows))
+
+        class MyBlock(Block):
+            def __init__(self):
+                super().__init__(Scaled)
+
+            def forward(self, x):
+                global FACTOR
+                FACTOR = 1 + current_step() / 4
+                return super().forward(x)
+        """)
+    pool = trimtab.Cluster(tmp_path / "cluster", hosts=2, data_roots=[root])
+    pool._flags.append("--threads=2")
+    with pool:
+        assert_as_plain(pool.submit(keys | {"checks.one_in": 1}), keys)

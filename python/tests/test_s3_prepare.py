@@ -233,6 +233,34 @@ def test_an_export_has_its_stop_tokens_although_an_earlier_data_set_is_cached(bu
     assert stop_tokens_after_opening("old") == stop_tokens_after_opening("new") == wanted
 
 
+def test_an_export_has_the_padding_token_of_its_own_data_set(bucket, tmp_path):
+    tokenizer = qwen_style_tokenizer(tmp_path / "tokenizer", ["<ours>", "<theirs>"])
+    (text := tmp_path / "a.txt").write_text("word " * 5000)
+
+    def prepare(name):
+        tokenizer.pad_token = f"<{name}>"
+        tokenizer.save_pretrained(folder := tmp_path / "tokenizer")
+        return bucket.data("prepare", f"s3://lab/{name}", f"--source=a={text}", "--tokenizer", folder)[0][
+            "digest"
+        ]
+
+    def exported(name):
+        bucket.run("export", "job", tmp_path / name, "--dir", tmp_path / "run")
+        return json.loads((tmp_path / name / "tokenizer_config.json").read_text()).get("pad_token")
+
+    digest, key = prepare("ours"), {"Bucket": "lab", "Key": "ours/dataset.json"}
+    # `1e2aad9c` wrote the same data set without this key.
+    (manifest := json.load(bucket.client.get_object(**key)["Body"])).pop("named_tokens")
+    bucket.client.put_object(**key, Body=json.dumps(manifest))
+    (tmp_path / "job.toml").write_text(
+        'name = "job"\nsteps = 1\ntokens_per_step = 128\neval.tokens = 32\ndata.path = "s3://lab/ours"\n'
+        "model = { layers = 1, hidden = 16, heads = 2, seq_len = 32, experts = 4, expert_width = 8 }\n"
+    )
+    bucket.run("run", tmp_path / "job.toml", "--hosts=1", "--threads=1", "--dir", tmp_path / "run")
+    assert prepare("theirs") == digest and exported("before") is None
+    assert prepare("ours") == prepare("theirs") == digest and exported("after") == "<ours>"
+
+
 def read_before_and_after_a_fork():
     batches = trimtab.Batches({"steps": 4, "tokens_per_step": 1024, "data.path": "s3://lab/data"})
     # This is how a DataLoader starts its workers.

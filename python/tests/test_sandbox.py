@@ -348,10 +348,58 @@ def test_unsuitable_hosts_are_left_out_with_the_reason(make_lab, tmp_path):
     job.cancel()
 
     keys = lab.job_with(MODEL, "short", hosts=1, min_hosts=1, **{"torch.environment": "own"})
-    with lab.extra_host("open", f"--python=own={sys.executable}", path=no_bwrap):
+    with lab.extra_host("open", f"--python=own={sys.executable}", "--allow-unconfined-code", path=no_bwrap):
         with pytest.raises(trimtab.TrimtabError, match="only administrators may submit code"):
             ada.submit(keys)
         assert lab.admin.submit(keys).wait(TIMEOUT_S).steps().layers[1][0]["host_load"].keys() == {"open"}
+
+
+def test_an_administrators_code_runs_without_a_sandbox_only_if_its_host_allows_that(make_lab, tmp_path):
+    lab = make_lab(hosts=2)
+    keys = lab.job_with(MODEL, "short", hosts=1, min_hosts=1, **{"torch.environment": "own"})
+    python, no_bwrap = f"--python=own={sys.executable}", str(tmp_path / "empty")
+    with lab.extra_host("bare", python, path=no_bwrap):
+        job = lab.admin.submit(keys)
+        eventually(lambda: (it := job.status()).saved_step or "--allow-unconfined-code" in (it.reason or ""))
+        assert not job.status().saved_step
+    with lab.extra_host("bare", python, "--allow-unconfined-code", path=no_bwrap):
+        job.wait(TIMEOUT_S)
+
+
+def test_after_a_loss_the_hosts_that_have_the_model_train_while_a_spare_builds_it(make_lab, tmp_path):
+    lab, python = make_lab(hosts=2), f"--python=own={sys.executable}"
+    keys = lab.job_with(MODEL, "long", steps=10**6, min_hosts=1, tokens_per_step=2048, **{"torch.environment": "own"})
+
+    def hosts_of_steps():
+        return [" ".join(sorted(it["layers"][0]["host_load"])) for it in job.iter_steps()]
+
+    with lab.extra_host("kept", python), contextlib.ExitStack() as lost:
+        lost.enter_context(lab.extra_host("lost", python))
+        job = lab.admin.submit(keys)
+        eventually(lambda: job.status().saved_step and "kept lost" in hosts_of_steps())
+        with lab.extra_host("spare", python):
+            lost.close()
+            eventually(lambda: "kept spare" in hosts_of_steps())
+            # The spare needs far longer to import PyTorch than the other does for a step.
+            assert "kept" in hosts_of_steps()[hosts_of_steps().index("kept lost") :]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see docs/known-issues.md")
+def test_a_job_whose_model_is_slow_to_build_saves_a_step_within_30_s_of_a_restart(make_lab):
+    lab, python = make_lab(hosts=2), f"--python=own={sys.executable}"
+    slow = "import sys, time\ntime.sleep(getattr(sys, 'delay', 31))\nsys.delay = 0\n"
+    keys = lab.job_with(MODEL + slow, "slow", steps=10**6, hosts=1, min_hosts=1, **{"torch.environment": "own"})
+    with lab.extra_host("only", python):
+        job = lab.admin.submit(keys)
+        eventually(lambda: job.status().saved_step)
+        generation = job.status().generation
+    began = time.monotonic()
+    with lab.extra_host("only", python):
+        eventually(lambda: job.status().generation > generation)
+        saved_step = job.status().saved_step
+        eventually(lambda: job.status().saved_step > saved_step)
+        if time.monotonic() - began > 30:
+            raise TimeoutError
 
 
 def test_a_job_goes_on_without_a_host_whose_python_does_not_start(make_lab, tmp_path):

@@ -1,12 +1,15 @@
 """Sound models that resemble those which test_what_a_job_gives.py stops, and unsound ones that resemble these."""
 
+import shutil
+
 import pytest
+import torch
 from research_models import Case
 from test_research_models import assert_matches_or_is_stopped, pool, root  # noqa: F401
 from test_what_a_job_gives import ALIAS, OTHER_ARGUMENT, STACKED, keys_of
 
 import trimtab
-from trimtab.torch import from_pretrained
+from trimtab.torch import from_pretrained, set_current_step
 
 SKIPS_IDLE_EXPERTS = STACKED.replace(
     "tokens, choices = torch.where", "if not note[number]: continue\n                tokens, choices = torch.where"
@@ -205,7 +208,6 @@ def test_a_cache_of_a_constant_that_is_loaded_unchanged_is_accepted(tmp_path, ro
     pool.submit(keys | {"init.path": start}).wait()
 
 
-@pytest.mark.xfail(strict=True, raises=trimtab.BadInput, reason="see docs/known-issues.md")
 def test_a_hook_on_stacked_experts_may_ask_for_the_step_to_print_it(tmp_path, root, pool):
     code = """
     def model(vocab):
@@ -219,14 +221,19 @@ def test_a_hook_on_stacked_experts_may_ask_for_the_step_to_print_it(tmp_path, ro
 BEFORE_THE_CHOICE = {
     "in_one_step": "if current_step() == 5: log_metric('best', scores.topk(2).values)",
     "in_evaluation": "log_metric('best', (scores.max(-1) if self.training else scores.topk(2)).values)",
+    "in_training": "if self.training: log_metric('best', scores.topk(2).values)",
 }
 
 
-@pytest.mark.xfail(strict=True, raises=(trimtab.BadInput, trimtab.JobFailed), reason="see docs/known-issues.md")
 @pytest.mark.parametrize("name", BEFORE_THE_CHOICE)
 def test_a_router_may_make_the_same_call_as_its_choice_in_only_some_passes(name, tmp_path, root, pool):
     keys = keys_of(STACKED.format(before=BEFORE_THE_CHOICE[name], more=""), tmp_path, root)
-    pool.submit(keys | {"balance": {}, "steps": 8}).wait()
+    pool.submit(keys | {"balance": {}, "steps": 8}).wait().export(export := tmp_path / "export")
+    shutil.copytree(export, plain := tmp_path / "plain")
+    code = plain / "code" / "model.py"
+    code.write_text(code.read_text().replace(BEFORE_THE_CHOICE[name], "pass"))
+    set_current_step(5)
+    assert torch.equal(*(from_pretrained(it)(torch.arange(128).view(4, 32)) for it in (export, plain)))
 
 
 @pytest.mark.parametrize("when", ["current_step() > 4", "not self.training"])

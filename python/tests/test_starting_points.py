@@ -182,15 +182,19 @@ def test_a_key_that_the_built_in_engine_lacks_is_refused_with_a_remedy_that_work
 
 
 @pytest.mark.parametrize("family", ["deepseek_v3", "granitemoe"])
-def test_an_export_in_bfloat16_is_rounded_as_in_pytorch_but_for_the_bias(cluster, keys, tmp_path, family):
+def test_an_export_in_bfloat16_is_rounded_as_in_pytorch_but_for_the_routers(cluster, keys, tmp_path, family):
     job = cluster.submit(keys | {"model": {"family": family, "experts": 5, "expert_width": 7}}).wait(
         timeout=600
     )
     for dtype in ("f32", "bf16"):
         job.export(tmp_path / dtype, dtype=dtype)
     exact, rounded = (load_file(tmp_path / dtype / "model.safetensors") for dtype in ("f32", "bf16"))
-    wanted = {name: it if "e_score" in name else it.bfloat16() for name, it in exact.items()}
+    kept = ("e_score_correction_bias", ".gate.weight", ".router.layer.weight")
+    wanted = {name: it if name.endswith(kept) else it.bfloat16() for name, it in exact.items()}
     torch.testing.assert_close(rounded, wanted, rtol=0, atol=0)
+    load = transformers.AutoModelForCausalLM.from_pretrained
+    ours, theirs = (load(tmp_path / it, dtype="bfloat16").state_dict() for it in ("bf16", "f32"))
+    torch.testing.assert_close(ours, theirs, rtol=0, atol=0)
 
 
 SCALED_MIXTRAL = """
@@ -271,3 +275,13 @@ def test_a_job_is_submitted_again_once_its_folder_is_gone(cluster, root, keys, c
     digest = cluster.submit(job, id=name).wait(timeout=600).status().digest
     shutil.rmtree(root / name)
     assert cluster.submit(job | {"save.every": 5}, id=name).status().digest == digest
+
+
+def test_a_job_warns_of_records_that_an_earlier_release_took_for_text(cluster, root, keys):
+    (root / "records.txt").write_text('{"text": "some words"}\n' * 2000)
+    trimtab.prepare(data := root / "earlier", {"records": root / "records.txt"}, vocab=256)
+    manifest = json.loads((data / "dataset.json").read_text())
+    del manifest["named_tokens"]
+    (data / "dataset.json").write_text(json.dumps(manifest))
+    with pytest.warns(trimtab.TrimtabWarning, match="records of JSON as text in its source records"):
+        cluster.submit(keys | {"data.path": data}).wait(timeout=600)

@@ -131,7 +131,7 @@ def test_every_route_to_a_model_gives_the_tokens_of_transformers(seed, pool, tmp
         return {
             "text": tokenizer(document, add_special_tokens=False).input_ids,
             "chat": of_chat,
-        }, tokenizer.pad_token
+        }, (tokenizer.pad_token, tokenizer.padding_side)
 
     with mock_hub.serving(tmp_path / "cache", monkeypatch) as hub:
         hub.models["dense"] = dense
@@ -151,6 +151,41 @@ def test_every_route_to_a_model_gives_the_tokens_of_transformers(seed, pool, tmp
                     data / f"{source}.tokens", "u1" if vocab * (1 + (source == "chat")) <= 256 else "<u2"
                 )
                 assert (stored[: len(tokens)] % vocab).tolist() == tokens, route
+
+
+@pytest.mark.parametrize("name", ["Salesforce/blip2-opt-2.7b", "Salesforce/another"])
+def test_a_class_is_overruled_by_the_name_of_its_repository_as_in_transformers(name, tmp_path, monkeypatch):
+    draw, dense = random.Random(0), test_upcycle.save(tmp_path / "hub" / name, "llama")
+    trained(draw, "Qwen").save(str(dense / "tokenizer.json"))
+    (dense / "tokenizer_config.json").write_text('{"tokenizer_class": "GPT2Tokenizer", "eos_token": "</s>"}')
+    sources = {"text": write_jsonl(tmp_path / "text.jsonl", [{"text": (document := text(draw, 200))}] * 40)}
+
+    def in_transformers(folder):
+        return AutoTokenizer.from_pretrained(folder)(document, add_special_tokens=False).input_ids
+
+    with mock_hub.serving(tmp_path / "cache", monkeypatch) as hub:
+        hub.models[dense.name] = dense
+        trimtab.prepare(tmp_path / "data", sources, tokenizer=name)
+        trimtab.upcycle(name, tmp_path / "sparse", experts=2)
+    monkeypatch.chdir(tmp_path / "hub")
+    wanted = in_transformers(name)
+    assert (wanted == in_transformers(dense)) == name.endswith("another")
+    assert np.fromfile(tmp_path / "data/text.tokens", "<u2")[: len(wanted)].tolist() == wanted
+    assert in_transformers(tmp_path / "sparse") == wanted
+
+
+@pytest.mark.parametrize(
+    ("name", "side"), [("deepseek-ai/DeepSeek-R1-Distill-Llama-8B", "right"), ("deepseek-ai/another", "left")]
+)
+def test_a_class_that_is_overruled_does_not_choose_the_side_of_padding(name, side, tmp_path, monkeypatch):
+    dense = test_upcycle.save(tmp_path / "hub" / name, "llama")
+    trained(random.Random(0), "Llama 2").save(str(dense / "tokenizer.json"))
+    (dense / "tokenizer_config.json").write_text('{"tokenizer_class": "LlamaTokenizerFast"}')
+    with mock_hub.serving(tmp_path / "cache", monkeypatch) as hub:
+        hub.models[dense.name] = dense
+        trimtab.upcycle(name, sparse := tmp_path / "sparse", experts=2)
+    monkeypatch.chdir(tmp_path / "hub")
+    assert [AutoTokenizer.from_pretrained(it).padding_side for it in (name, sparse)] == [side, side]
 
 
 def respell(file):

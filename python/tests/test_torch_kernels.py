@@ -109,6 +109,27 @@ def test_the_kernels_reroute_within_a_tokens_groups():
     assert router.rerouted > 0 and torch.equal(chosen[..., 0] // 4, chosen[..., 1] // 4)
 
 
+@pytest.mark.parametrize("rules", [{}, {"moves_whole_tokens": False}, {"leaves_full_groups": False}])
+@pytest.mark.parametrize(
+    ("experts", "top_k", "groups", "top_groups", "factor"),
+    [(16, 2, 4, 1, 1.0), (30, 5, 5, 2, 1.1), (24, 6, 12, 3, 0.9), (12, 1, 3, 2, 1.0), (32, 4, 8, 3, 1.0)],
+)
+def test_the_kernels_reroute_among_groups_as_the_runtime_does(
+    experts, top_k, groups, top_groups, factor, rules
+):
+    torch.manual_seed(0)
+    scores, real = (torch.randn(experts) + torch.randn(3, 30, experts)).sigmoid(), torch.rand(3, 30) < 0.9
+    balance = {"steer": {"dither": 0}, "capacity_factor": factor, **rules}
+    host = Router(experts, top_k, groups=groups, top_groups=top_groups, slices=1, balance=balance)
+    host.bias.normal_(std=0.02)
+    device = copy.deepcopy(host)
+    assert torch.equal(by_kernels(device, scores, real), chosen := host(scores, real))
+    assert all(len(set(row)) <= top_groups for row in (chosen // (experts // groups)).flatten(0, 1).tolist())
+    assert torch.equal(device.load.cpu(), host.load) and device.rerouted == host.rerouted
+    can_move = rules.get("leaves_full_groups", True) or top_k < experts // groups * top_groups
+    assert (host.rerouted > 0) == can_move
+
+
 def test_dither_shares_out_equal_scores_and_bad_scores_choose_distinct_experts():
     by_kernels(router := Router(12, 2, slices=4), torch.full((8, 256, 12), 1 / 12))
     assert router.demand.max() < 1.25 * router.demand.float().mean()

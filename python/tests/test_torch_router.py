@@ -178,3 +178,13 @@ def test_ranks_hold_one_state_whether_they_are_evened_together_or_apart(tmp_path
 def test_mistakes_are_refused(mistake, message):
     with pytest.raises(ValueError, match=message):
         mistake()
+
+
+def test_each_later_rule_for_groups_can_be_turned_off():
+    def beyond_capacity(**rules):
+        router = Router(EXPERTS, TOP_K, groups=8, top_groups=1, balance={"controller": "none", **rules})
+        router(scores(0))
+        return int((router.load - 1.25 * router.load.double().mean()).clamp(min=0).sum())
+
+    assert 0 == beyond_capacity() < beyond_capacity(moves_whole_tokens=False)
+    assert beyond_capacity(moves_whole_tokens=False) < beyond_capacity(leaves_full_groups=False)

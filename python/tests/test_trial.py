@@ -365,8 +365,8 @@ ACCEPTED = {
 
 @pytest.fixture
 def trial(tmp_path, monkeypatch):
-    def trial(code, changes={}):
-        (tmp_path / "model.py").write_text(HEADER + textwrap.dedent(code))
+    def trial(code, changes={}, header=HEADER):
+        (tmp_path / "model.py").write_text(header + textwrap.dedent(code))
         (tmp_path / "beside.py").write_text(
             "class Counter:\n    def __init__(self):\n        self.calls = 0\n"
         )
@@ -430,6 +430,7 @@ def test_a_job_from_before_the_guard_keeps_the_layout_that_4fcd48e_found(code, l
     assert (old["chunks"], old["expert_optimizer_values"]) == layout and new["chunks"] != old["chunks"]
 
 
+@pytest.mark.parametrize("has_guard", [True, False])
 @pytest.mark.parametrize(
     "first, assign, read",
     [
@@ -440,7 +441,7 @@ def test_a_job_from_before_the_guard_keeps_the_layout_that_4fcd48e_found(code, l
         ("torch.ones(()).numpy()", "KEPT.fill(factor)", "float(KEPT)"),
     ],
 )
-def test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned(first, assign, read, tmp_path, monkeypatch):
+def test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned(first, assign, read, has_guard, trial, monkeypatch):
     code = f"""
         from trimtab.torch import current_step
         KEPT = {first}
@@ -448,16 +449,13 @@ def test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned
         class MyNet(Net):
             def forward(self, tokens):
                 global KEPT
-                factor = 3.0 if current_step() == 4 else 1.0
+                factor = current_step() / 4
                 {assign}
                 logits = super().forward(tokens)
                 return {read} * logits
         """
-    (tmp_path / "model.py").write_text(HEADER + textwrap.dedent(code))
-    monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
-    renewed = ["the global variable KEPT", "the global variable KEPT['factor']"]
-    observed = json.dumps({"variables": ["KEPT"], "renewed": renewed, "sees_methods": True})
-    job, tokens_BS = JOB | {"is_trial": False, "observed": observed}, torch.arange(16)[None]
+    observed, tokens_BS = trial(code)["observed"], torch.arange(16)[None]
+    job = JOB | {"is_trial": False} | ({"observed": observed} if has_guard else {})
     worker = Worker(build(job), job)
     alone, interrupted, other = (worker.start_pass(1, it, tokens_BS, tokens_BS, False) for it in (3, 3, 4))
     worker.run_without_host(alone)
@@ -522,30 +520,81 @@ def test_a_global_switch_around_the_experts_is_stopped(trial):
         worker.run_without_host(worker.start_pass(1, 7, tokens_BS, tokens_BS, True))
 
 
-def test_a_saved_job_whose_experts_read_a_global_schedule_is_stopped(trial, tmp_path):
+READ_BY_EXPERTS = """
+    FACTOR = {first}
+
+    def scaled(rows):
+        return {read} * rows
+
+    class Scaled(Expert):
+        def forward(self, rows):
+            return scaled(super().forward(rows))
+
+    class MyBlock(Block):
+        def __init__(self):
+            super().__init__(Scaled)
+
+        def forward(self, x):
+            global FACTOR
+            {assign}
+            return super().forward(x)
+    """
+
+
+@pytest.mark.parametrize(
+    "first, assign, read, factors",
+    [
+        ("1.0", "FACTOR = current_step() / 2", "FACTOR", [3.0, 2.5, 1.0]),
+        ("{}", "FACTOR['now'] = current_step() / 2", "FACTOR.get('now', 1)", [3.0, 2.5, 1.0]),
+        ("torch.ones(())", "FACTOR.fill_(current_step() / 2)", "float(FACTOR)", [3.0, 2.5, 1.0]),
+        ("True", "FACTOR = self.training", "(1 if FACTOR else 4)", [1.0, 4.0, 1.0]),
+    ],
+)
+def test_experts_read_what_a_pass_of_their_step_assigns_in_a_worker_that_has_run_none(first, assign, read, factors, trial):
+    code = READ_BY_EXPERTS.format(first=first, assign=assign, read=read)
+    job = JOB | {"is_trial": False, "observed": trial(code)["observed"]}
+    worker, found = Worker(build(job), job), []
+    for step, is_training in 2 * [(6, True), (5, False), (2, True)]:
+        with worker.expert_variables.given(step, is_training, 0):
+            found.append(worker.model.code.scaled(1.0))
+    assert found == 2 * factors
+
+
+def test_the_backward_pass_of_experts_reads_what_is_assigned_after_their_layer(trial):
     code = """
-        FACTOR = 1.0
-
-        def scaled(rows):
-            return {} * rows
-
+        GAIN = 1.0
+        class Gain(torch.autograd.Function):
+            @staticmethod
+            def forward(ctx, rows):
+                return rows.clone()
+            @staticmethod
+            def backward(ctx, gradient):
+                return GAIN * gradient
         class Scaled(Expert):
             def forward(self, rows):
-                return scaled(super().forward(rows))
-
+                return super().forward(Gain.apply(rows))
         class MyBlock(Block):
             def __init__(self):
                 super().__init__(Scaled)
-
             def forward(self, x):
-                global FACTOR
-                FACTOR = 1 + current_step() / 4
-                return super().forward(x)
+                global GAIN
+                y = super().forward(x)
+                GAIN = current_step() / 2
+                return y
         """
-    # An earlier release's trial did not see what the experts read through a function.
-    job = JOB | {"is_trial": False, "observed": trial(code.format(1))["observed"]}
-    (tmp_path / "model.py").write_text(HEADER + textwrap.dedent(code.format("FACTOR")))
-    worker, tokens_BS = Worker(build(job), job), torch.arange(16)[None]
+    job = JOB | {"is_trial": False, "observed": trial(code)["observed"]}
+    worker = Worker(build(job), job)
+    with worker.expert_variables.given(6, True, 0) as begin_backward:
+        begin_backward()
+        assert worker.model.code.GAIN == 3.0
+
+
+def test_experts_that_read_what_only_some_passes_of_a_step_assign_are_stopped(trial):
+    assign = "FACTOR = current_step() / 2 + (len(x) == 5)"
+    code = READ_BY_EXPERTS.format(first="1.0", assign=assign, read="FACTOR")
+    job = JOB | {"is_trial": False, "observed": trial(code)["observed"]}
+    worker, tokens_BS = Worker(build(job), job), torch.arange(80).view(5, 16)
+    worker.run_without_host(worker.start_pass(1, 3, tokens_BS[:4], tokens_BS[:4], True))
     with pytest.raises(UnsupportedModel, match="the global variable FACTOR is changed around"):
         worker.run_without_host(worker.start_pass(1, 3, tokens_BS, tokens_BS, True))
 

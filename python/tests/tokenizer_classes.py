@@ -93,7 +93,7 @@ def entry(cls):
         if token:
             flags = {key: True for key in MATCHING_KEYS if getattr(token, key, None) is True}
             tokens[name] = {"content": str(token), **flags} if flags else str(token)
-    return merged(keys, cases) | {"tokens": tokens}
+    return merged(keys, cases) | {"tokens": tokens} | ({"pads_left": True} if cls.padding_side == "left" else {})
 
 
 def table():
@@ -110,6 +110,7 @@ def table():
     return {
         "classes": classes,
         "types": types,
+        "names_with_a_wrong_class": sorted(auto.MODEL_IDS_TO_TOKENIZERS_BACKEND),
         "types_with_a_wrong_class": sorted(auto.MODELS_WITH_INCORRECT_HUB_TOKENIZER_CLASS),
         "types_without_a_config": sorted(set(types) - set(CONFIG_MAPPING_NAMES)),
     }

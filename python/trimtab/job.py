@@ -218,7 +218,8 @@ class Job:
             tokenizer = PreTrainedTokenizerFast.from_pretrained(folder)
             load: Any = AutoModelForCausalLM.from_pretrained
             if not os.path.isdir(os.path.join(folder, "code")):
-                return load(folder), tokenizer
+                # The grouped product of transformers takes only widths that are multiples of 4.
+                return load(folder, experts_implementation="eager"), tokenizer
             from .torch import from_pretrained as load
 
             # Any later pass may open a file from `__file__`, so the code stays until the process ends.

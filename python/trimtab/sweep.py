@@ -5,6 +5,7 @@ from __future__ import annotations
 import dataclasses
 from typing import TYPE_CHECKING, Any, Self
 
+from ._program import TrimtabError
 from .job import Job, table
 
 if TYPE_CHECKING:
@@ -25,6 +26,8 @@ class Sweep:
     def wait(self, timeout: float | None = None) -> Self:
         """Returns once all jobs have ended. Raises `TrimtabError` if none is done, or `TimeoutError`."""
         self.pool._run("sweep", "show", self.name, "--follow", timeout=timeout)
+        if any(run["state"] not in ("done", "failed", "cancelled") for run in self._runs()):
+            raise TrimtabError(f"{self.name} has not ended, but cannot be followed; is the cluster up?")
         return self
 
     def cancel(self) -> None:

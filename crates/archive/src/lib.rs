@@ -35,6 +35,7 @@ mod plan;
 mod prune;
 #[cfg(test)]
 mod random_histories;
+mod renaming;
 mod restore;
 mod turn;
 mod update;

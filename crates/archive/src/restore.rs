@@ -14,13 +14,17 @@ use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::{DesiredState, JobView, Leader, LeaderError, Submission};
 use trimtab_job::Job;
 
-use crate::index::check_is_readable;
+use crate::index::{Index, check_is_readable};
 use crate::lease::Lease;
 use crate::lineage::{has_job_file, is_same_job};
 use crate::plan::Plan;
+use crate::renaming::Renaming;
 use crate::{Archive, ArchiveError, Archiver, FILES_AT_ONCE};
 
+pub(crate) type Admit<'a> = &'a (dyn Fn(&mut Job) + Sync);
+
 /// What to restore.
+#[derive(Clone)]
 pub struct Restore {
     /// The job's id in the archive.
     pub archived: JobId,
@@ -46,11 +50,11 @@ impl Archiver {
         &self,
         leader: &Leader,
         asked: &Restore,
-        admit: &(dyn Fn(&mut Job) + Sync),
+        admit: Admit<'_>,
     ) -> Result<JobView, ArchiveError> {
         let (archive, id, skips_damaged) = (&self.archive, &asked.id, asked.skips_damaged);
         if !leader.is_unused(id) {
-            return archive.restore_again(leader, asked).boxed().await;
+            return self.restore_again(leader, asked, admit).boxed().await;
         }
         let mut plan = archive.plan(asked, skips_damaged).boxed().await?;
         plan.check_has_no_rival()?;
@@ -58,26 +62,20 @@ impl Archiver {
         let _importing = leader.begin_import(id, plan.manifest.step).await?;
         let (imported, mut lease) = (&Mutex::default(), None);
         loop {
-            let mut submission = as_restored(plan.index.submission.clone());
-            submission.marks = submission.marks.up_to(plan.manifest.step);
-            // A pool keeps a record of each job that it has had.
-            let is_unknown = leader.is_unused(&plan.index.manifest.job);
-            if plan.index.pool.as_deref().map_or(is_unknown, |pool| pool != &*self.pool_id) {
-                submission.marks.leave_pool(plan.manifest.step);
-            }
-            admit(Arc::make_mut(&mut submission.job));
+            let mut submission = self.first_submission(leader, &plan.index, plan.manifest.step, admit);
+            submission.is_restored_from_newest = asked.step.is_none() && asked.index.is_none();
             check_is_readable(&submission)?;
-            let (copies, names, lost) = (submission.job.spec.save.copies, BTreeMap::new(), Mutex::default());
+            let (copies, renaming, lost) =
+                (submission.job.spec.save.copies, Renaming::new(id, &submission), Mutex::default());
             let importer = Importer {
                 archive,
                 plan: &plan,
                 leader,
                 id,
-                submission: &submission,
                 copies,
                 skips_damaged,
                 imported,
-                names,
+                renaming,
                 lost,
             };
             let outcome = importer.copy_job().boxed().await;
@@ -99,41 +97,43 @@ impl Archiver {
             return Ok(job);
         }
     }
-}
 
-impl Archive {
-    /// Another plan, if an index that `plan` knew has been removed since.
-    async fn plan_after_pruning(
+    /// What the job of `index` becomes in this pool, if it is restored at `step`.
+    pub(crate) fn first_submission(
         &self,
-        asked: &Restore,
-        plan: &Plan,
-        lease: &mut Option<Lease>,
-    ) -> Result<Option<Plan>, ArchiveError> {
-        let indices = self.catalog(&asked.archived).await?.indices;
-        if plan.catalog.indices.keys().all(|name| indices.contains_key(name)) {
-            return Ok(None);
+        leader: &Leader,
+        index: &Index,
+        step: u64,
+        admit: Admit,
+    ) -> Submission {
+        let mut submission = as_restored(index.submission.clone());
+        submission.marks = submission.marks.up_to(step);
+        // A pool keeps a record of each job that it has had.
+        let is_unknown = leader.is_unused(&index.manifest.job);
+        if index.pool.as_deref().map_or(is_unknown, |pool| pool != &*self.pool_id) {
+            submission.marks.leave_pool(step);
         }
-        if lease.is_none() {
-            *lease = Some(self.lease(&asked.archived).await);
-        }
-        let next = self.plan(asked, asked.skips_damaged).await?;
-        next.check_has_no_rival()?;
-        // It never goes back, since the files that have been imported would prove a later step.
-        Ok(Some(next).filter(|next| next.manifest.step >= plan.manifest.step))
+        admit(Arc::make_mut(&mut submission.job));
+        submission
     }
 
     /// For an id that is in use. An earlier attempt may have succeeded.
-    async fn restore_again(&self, leader: &Leader, asked: &Restore) -> Result<JobView, ArchiveError> {
-        let (id, plan) = (&asked.id, self.plan(asked, true).await?);
+    async fn restore_again(
+        &self,
+        leader: &Leader,
+        asked: &Restore,
+        admit: Admit<'_>,
+    ) -> Result<JobView, ArchiveError> {
+        let (id, plan) = (&asked.id, self.archive.plan(asked, true).await?);
         let begins_as_asked = |job: &JobView| {
-            asked.step.is_none_or(|step| {
+            asked.step.or(asked.index.as_ref().map(|_| plan.manifest.step)).is_none_or(|step| {
                 step == job.saved_step
                     || job.submission.initial_step.as_ref().is_some_and(|it| it.manifest.step == step)
             })
         };
         let is_it = |job: &JobView| has_job_file(job, &plan.index.submission) && begins_as_asked(job);
         if let Some(job) = leader.job(id).ok().filter(is_it) {
-            self.put_back(leader, &job, &plan, asked.skips_damaged).await?;
+            self.put_back(leader, &job, &plan, asked, admit).await?;
             if asked.index.is_none() && job.saved_step < plan.manifest.step && is_as_restored(&job, &plan) {
                 return Ok(leader.status(id)?);
             }
@@ -158,8 +158,10 @@ impl Archive {
         leader: &Leader,
         job: &JobView,
         plan: &Plan,
-        skips_damaged: bool,
+        asked: &Restore,
+        admit: Admit<'_>,
     ) -> Result<(), ArchiveError> {
+        let (skips_damaged, mut renamed) = (asked.skips_damaged, None);
         let content = |file: &FileId| (*file.hash().as_bytes(), file.bytes);
         let readable = plan.catalog.readable_files().into_iter().chain(plan.made.keys());
         let by_content = BTreeMap::from_iter(readable.map(|file| (content(file), file)));
@@ -169,12 +171,20 @@ impl Archive {
             let missing = leader.missing_files(&job.id).await?;
             let mut has_progressed = false;
             for file in Vec::from_iter(missing.files.iter().chain(&missing.replaceable)) {
-                let Some(source) = by_content.get(&content(file)).filter(|_| tried.insert(file.clone()))
-                else {
+                if !tried.insert(file.clone()) {
                     continue;
+                }
+                let read = match by_content.get(&content(file)) {
+                    Some(source) => plan.read(&self.archive, source, true).await?,
+                    None if file.kind == Kind::Manifest => {
+                        if renamed.is_none() {
+                            renamed = Some(self.first_manifests(leader, job, asked, admit).boxed().await?);
+                        }
+                        renamed.iter().flatten().find(|it| it.id() == file).cloned()
+                    }
+                    None => None,
                 };
-                let Some(read) = plan.read(self, source, true).await? else { continue };
-                let bytes = read.bytes().clone();
+                let Some(bytes) = read.map(|it| it.bytes().clone()) else { continue };
                 leader.put_back(&File::checked(file, bytes).expect("it has that content")).await?;
                 has_progressed = true;
             }
@@ -218,9 +228,32 @@ impl Archive {
     }
 }
 
-/// Whether a restore of the run in `plan` has added `job`, which has saved no step since.
+impl Archive {
+    /// Another plan, if an index that `plan` knew has been removed since.
+    async fn plan_after_pruning(
+        &self,
+        asked: &Restore,
+        plan: &Plan,
+        lease: &mut Option<Lease>,
+    ) -> Result<Option<Plan>, ArchiveError> {
+        let indices = self.catalog(&asked.archived).await?.indices;
+        if plan.catalog.indices.keys().all(|name| indices.contains_key(name)) {
+            return Ok(None);
+        }
+        if lease.is_none() {
+            *lease = Some(self.lease(&asked.archived).await);
+        }
+        let next = self.plan(asked, asked.skips_damaged).await?;
+        next.check_has_no_rival()?;
+        // It never goes back, since the files that have been imported would prove a later step.
+        Ok(Some(next).filter(|next| next.manifest.step >= plan.manifest.step))
+    }
+}
+
+/// Whether a restore of the newest step of the run in `plan` has added `job`, which has saved no step since.
 fn is_as_restored(JobView { submission, saved_step, .. }: &JobView, plan: &Plan) -> bool {
-    submission.submitted_at == plan.index.submission.submitted_at
+    submission.is_restored_from_newest
+        && submission.submitted_at == plan.index.submission.submitted_at
         && submission.initial_step.as_ref().is_some_and(|it| it.manifest.step == *saved_step)
 }
 
@@ -246,14 +279,11 @@ struct Importer<'a> {
     plan: &'a Plan,
     leader: &'a Leader,
     id: &'a JobId,
-    /// It replaces the one in the archived manifests, which this pool has not admitted.
-    submission: &'a Submission,
     copies: usize,
     skips_damaged: bool,
     /// The files that need not be copied again, by their names in the archive.
     imported: &'a Mutex<BTreeSet<FileId>>,
-    /// The new name of each manifest so far. Renaming changes a manifest's content, and so its hash.
-    names: BTreeMap<FileId, FileId>,
+    renaming: Renaming<'a>,
     /// The files that the job will lack, under their new names.
     lost: Mutex<BTreeSet<FileId>>,
 }
@@ -262,7 +292,7 @@ impl Importer<'_> {
     /// Returns the newest manifest, under its new name, and the files that the archive never had or that were skipped.
     async fn copy_job(mut self) -> Result<(FileId, Manifest, BTreeSet<FileId>), ArchiveError> {
         let Plan { index, manifest: newest, .. } = self.plan;
-        self.leader.check_can_import(self.id, self.bytes().await?, self.copies).await?;
+        self.leader.check_can_import(self.id, self.sizes().await?, self.copies).await?;
         // The kept steps come first. A newer index has them too, so a second attempt has little left to do.
         for earlier in Vec::from_iter(newest.earlier()) {
             let Some(file) = self.read(earlier).await? else { continue };
@@ -275,8 +305,8 @@ impl Importer<'_> {
         Ok((name, manifest, self.lost.into_inner()))
     }
 
-    /// The size of what the archive has of the job. A file that cannot be read is dealt with when it is copied.
-    async fn bytes(&self) -> Result<u64, ArchiveError> {
+    /// Those of the files that the archive has of the job. A file that cannot be read is dealt with when it is copied.
+    async fn sizes(&self) -> Result<Vec<u64>, ArchiveError> {
         let Plan { catalog, index, manifest: newest, made, .. } = self.plan;
         let mut files =
             BTreeSet::from_iter(newest.files().chain(newest.earlier()).chain([&index.manifest]).cloned());
@@ -291,7 +321,7 @@ impl Importer<'_> {
             .iter()
             .filter(|file| catalog.has(file) || made.contains_key(file))
             .map(|file| file.bytes)
-            .sum())
+            .collect())
     }
 
     /// Gives `None` for a file that the job will lack.
@@ -326,18 +356,8 @@ impl Importer<'_> {
         old: &FileId,
         mut manifest: Manifest,
     ) -> Result<(FileId, Manifest), ArchiveError> {
-        let rename = |file: &mut FileId| match self.names.get(file) {
-            Some(renamed) => file.clone_from(renamed),
-            None => file.job = self.id.clone(),
-        };
-        manifest.shards.iter_mut().map(|shard| &mut shard.file).for_each(rename);
-        manifest.history_files_mut().for_each(rename);
-        manifest.previous.iter_mut().chain(&mut manifest.kept).for_each(rename);
-        manifest.rollback_steps.clear();
-        manifest.submission = self.submission.for_first_manifests();
-        let file = manifest.to_file(self.id.clone(), old.generation);
+        let file = self.renaming.apply_to(old, &mut manifest);
         self.leader.import_file_if_room(&file, self.copies).await?;
-        self.names.insert(old.clone(), file.id().clone());
         Ok((file.id().clone(), manifest))
     }
 }

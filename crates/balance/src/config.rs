@@ -27,6 +27,9 @@ pub struct BalanceConfig {
     /// See [`GroupLimit::leaves_full_groups`](crate::GroupLimit::leaves_full_groups).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub leaves_full_groups: Option<bool>,
+    /// See [`GroupLimit::moves_whole_tokens`](crate::GroupLimit::moves_whole_tokens).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub moves_whole_tokens: Option<bool>,
     /// Steps by which global counts reach the controller late.
     // It shows how the controller bears late counts. It gains nothing itself: the lower loss that was seen with it came
     // from the groups that it turns on. It is off because it raised the drops of 512 experts from 0.001% to 0.036% at a
@@ -273,6 +276,7 @@ impl Default for BalanceConfig {
             overflow: Overflow::Reroute,
             count_lag: CountLag::Fixed(0),
             leaves_full_groups: None,
+            moves_whole_tokens: None,
             slices: None,
             group_tokens: None,
             spill: true,

@@ -29,6 +29,8 @@ pub struct GroupLimit {
     /// Whether rerouting counts only the groups of the experts that accept the token. In jobs of earlier releases, two choices
     /// in one full group keep each other there, and are both dropped.
     pub leaves_full_groups: bool,
+    /// Whether a choice that has room then moves too, if it would keep its token in groups that cannot take all of its choices.
+    pub moves_whole_tokens: bool,
 }
 
 impl GroupLimit {
@@ -193,7 +195,7 @@ mod tests {
             groups in 2..9usize, size in 2..9usize, k in 1..9usize, rows in 1..150usize, seed: u64,
         ) {
             for ranks_by_best in [false, true] {
-                let limit = GroupLimit { groups, top_groups: 1 + seed as usize % (groups - 1), ranks_by_best, leaves_full_groups: false };
+                let limit = GroupLimit { groups, top_groups: 1 + seed as usize % (groups - 1), ranks_by_best, leaves_full_groups: false, moves_whole_tokens: false };
                 let counted = if ranks_by_best { 1 } else { 2 };
                 let (experts, top_k) = (groups * size, k.min(size * limit.top_groups));
                 // A coarse grid, so that ties are common.
@@ -223,7 +225,13 @@ mod tests {
     fn scores_that_are_not_finite_still_choose_distinct_experts() {
         for bad in [f32::NAN, f32::INFINITY, f32::NEG_INFINITY] {
             let (limit, mut chosen) = (
-                GroupLimit { groups: 2, top_groups: 1, ranks_by_best: false, leaves_full_groups: false },
+                GroupLimit {
+                    groups: 2,
+                    top_groups: 1,
+                    ranks_by_best: false,
+                    leaves_full_groups: false,
+                    moves_whole_tokens: false,
+                },
                 [9; 3],
             );
             limit.select(&Selector::new(&[0.0; 6], 3), &[bad; 6], 0, &mut chosen, &mut [0; 6 * BINS]);

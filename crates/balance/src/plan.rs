@@ -11,6 +11,7 @@
 //! an even share on average over the turns. If all chunks are full, it is never a whole chunk above that.
 //!
 //! Where hosts need only be level over a step, [`Plan::with_leeway`] lets the excess of one microbatch cancel against others.
+//! On average over the turns, no host then has more than its ceiling, whatever the speeds and the size of a chunk.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -42,31 +43,55 @@ pub struct Plan {
     loads: Vec<u64>,
 }
 
-/// By how many rows each host may still pass its targets, over a run of microbatches that one host plans in one layer.
+/// The rows that each host may still get, over a run of microbatches that one host plans in one layer.
 #[derive(Clone, Debug)]
 pub struct Leeway {
-    microbatches: usize,
-    excess_max: f64,
-    /// Empty before the first microbatch.
-    rows: Vec<f64>,
+    even_shares: Vec<u32>,
+    /// Over the hosts' even shares. The load promise rests on it.
+    ceiling: Budget,
+    /// Over their targets. With none, nothing is spilled for the sake of speed.
+    unspilled: Option<Budget>,
 }
 
 impl Leeway {
-    /// It begins as the tolerance of all `microbatches` together. Each then adds `excess_max` of its targets.
-    pub fn new(microbatches: usize, excess_max: f64) -> Self {
-        Self { microbatches, excess_max, rows: Vec::new() }
+    /// For the rows of so many `microbatches` like the first. A host may pass its part of `even_shares` by `load_max`,
+    /// which is a factor, and its target by the part `excess_max` and the tolerance.
+    pub fn new(microbatches: f64, even_shares: Vec<u32>, load_max: f64, excess_max: Option<f64>) -> Self {
+        let tolerance = TOLERANCE_PERCENT as f64 / 100.0;
+        let budget = |factor| Budget { advance: microbatches * tolerance, factor, rows: Vec::new() };
+        let ceiling = budget((load_max - tolerance).max(1.0));
+        Self { even_shares, ceiling, unspilled: excess_max.map(|excess| budget(1.0 + excess)) }
+    }
+}
+
+/// It begins as an `advance` of the first microbatch's shares, and each microbatch adds `factor` times its own.
+#[derive(Clone, Debug)]
+struct Budget {
+    advance: f64,
+    factor: f64,
+    /// By host. Empty before the first microbatch.
+    rows: Vec<f64>,
+}
+
+impl Budget {
+    fn add(&mut self, shares: impl Iterator<Item = f64> + Clone) {
+        if self.rows.is_empty() {
+            self.rows.extend(shares.clone().map(|share| share * self.advance));
+        }
+        self.rows.iter_mut().zip(shares).for_each(|(rows, share)| *rows += share * self.factor);
     }
 
-    fn add(&mut self, targets: &[u64]) {
-        if self.rows.is_empty() {
-            let tolerance = self.microbatches as f64 * TOLERANCE_PERCENT as f64 / 100.0;
-            self.rows.extend(targets.iter().map(|&target| target as f64 * tolerance));
-        }
-        self.rows
-            .iter_mut()
-            .zip(targets)
-            .for_each(|(rows, &target)| *rows += target as f64 * (1.0 + self.excess_max));
+    fn covers(&self, loads: &[u64]) -> bool {
+        as_floats(loads).zip(&self.rows).all(|(load, &rows)| load <= rows)
     }
+
+    fn spend(&mut self, loads: impl Iterator<Item = f64>) {
+        self.rows.iter_mut().zip(loads).for_each(|(rows, load)| *rows -= load);
+    }
+}
+
+fn as_floats(rows: &[u64]) -> impl Iterator<Item = f64> + Clone {
+    rows.iter().map(|&rows| rows as f64)
 }
 
 impl Plan {
@@ -85,7 +110,9 @@ impl Plan {
         assert!(kept.len() == holders.len() && chunk_rows > 0 && !speeds.is_empty());
         let mut draft = Draft::without_spill(kept, chunk_rows, holders, speeds.len());
         if spill {
-            draft.level(&targets(kept.iter().sum(), chunk_rows, speeds, job_mean_rows));
+            let (rows, ceiling) = (kept.iter().sum::<u64>(), job_mean_rows * CEILING_PERCENT / 100);
+            let most = target_max(ceiling, rows.div_ceil(speeds.len() as u64), chunk_rows);
+            draft.level(&targets(rows, speeds, |_| most));
         }
         Self::of_draft(draft, holders)
     }
@@ -105,26 +132,41 @@ impl Plan {
             return plan;
         }
         let mut draft = Draft::without_spill(kept, chunk_rows, holders, speeds.len());
-        draft.level_on_average(turn);
+        draft.level_on_average(&vec![1; speeds.len()], turn);
         Self::of_draft(draft, holders)
     }
 
-    /// The plan without spill if the hosts have the `leeway` for it, and otherwise the one with spill.
+    /// The first of these for which the hosts have the `leeway`: no spill, spill by their speeds, and taking turns.
     pub fn with_leeway(
         kept: &[u64],
         chunk_rows: u64,
         holders: &[u32],
         speeds: &[u32],
-        leeway: &mut Leeway,
+        Leeway { even_shares, ceiling, unspilled }: &mut Leeway,
+        turn: u32,
     ) -> Self {
-        let (mut draft, rows) =
-            (Draft::without_spill(kept, chunk_rows, holders, speeds.len()), kept.iter().sum());
-        let targets = targets(rows, chunk_rows, speeds, rows);
-        leeway.add(&targets);
-        if draft.loads.iter().zip(&leeway.rows).any(|(&load, &rows)| load as f64 > rows) {
+        let without_spill = || Draft::without_spill(kept, chunk_rows, holders, speeds.len());
+        let (mut draft, rows) = (without_spill(), kept.iter().sum::<u64>());
+        let all_shares: f64 = even_shares.iter().copied().map(f64::from).sum();
+        let even = Vec::from_iter(even_shares.iter().map(|&it| rows as f64 * f64::from(it) / all_shares));
+        let most = |host: usize| {
+            target_max((even[host] * ceiling.factor) as u64, even[host].ceil() as u64, chunk_rows)
+        };
+        let targets = targets(rows, speeds, most);
+        ceiling.add(even.iter().copied());
+        unspilled.iter_mut().for_each(|it| it.add(as_floats(&targets)));
+        if !unspilled.iter().chain([&*ceiling]).all(|it| it.covers(&draft.loads)) {
             draft.level(&targets);
         }
-        leeway.rows.iter_mut().zip(&draft.loads).for_each(|(rows, &load)| *rows -= load as f64);
+        if ceiling.covers(&draft.loads) {
+            ceiling.spend(as_floats(&draft.loads));
+        } else {
+            draft = without_spill();
+            draft.level_on_average(even_shares, turn);
+            // A host that could spend what a lucky turn has left would pass its ceiling in the long run.
+            ceiling.spend(even.into_iter());
+        }
+        unspilled.iter_mut().for_each(|it| it.spend(as_floats(&draft.loads)));
         Self::of_draft(draft, holders)
     }
 
@@ -153,19 +195,21 @@ impl Plan {
     }
 }
 
-/// The rows that each host should compute: in proportion to its speed, as far as the ceiling allows.
+/// The greatest target with which a host ends below its `ceiling`, or else its `even` share.
+fn target_max(ceiling: u64, even: u64, chunk_rows: u64) -> u64 {
+    ceiling.saturating_sub(chunk_rows).min(ceiling * 100 / (100 + TOLERANCE_PERCENT)).max(even)
+}
+
+/// The rows that each host should compute: in proportion to its speed, up to the `most` that it may have.
 /// They add up to at least `rows`.
-fn targets(rows: u64, chunk_rows: u64, speeds: &[u32], job_mean_rows: u64) -> Vec<u64> {
-    let hosts = speeds.len() as u64;
-    let ceiling = job_mean_rows * CEILING_PERCENT / 100;
-    let ceiling = ceiling.saturating_sub(chunk_rows).min(ceiling * 100 / (100 + TOLERANCE_PERCENT));
-    let ceiling = ceiling.max(rows.div_ceil(hosts));
+fn targets(rows: u64, speeds: &[u32], most: impl Fn(usize) -> u64) -> Vec<u64> {
     let speed = |host: usize| u128::from(speeds[host].max(1));
-    let mut fastest_first: Vec<usize> = (0..speeds.len()).collect();
-    fastest_first.sort_by_key(|&host| Reverse(speeds[host]));
+    let mut first_capped = Vec::from_iter(0..speeds.len());
+    first_capped.sort_by_cached_key(|&host| (u128::from(most(host)) << u64::BITS) / speed(host));
     let (mut rows_left, mut speed_left) = (rows, (0..speeds.len()).map(speed).sum::<u128>());
     let mut targets = vec![0; speeds.len()];
-    for host in fastest_first {
+    for host in first_capped {
+        let ceiling = most(host);
         targets[host] = ((u128::from(rows_left) * speed(host)).div_ceil(speed_left) as u64).min(ceiling);
         // Only capped hosts change the proportion, so hosts of equal speed get equal targets.
         if targets[host] == ceiling {
@@ -229,15 +273,17 @@ impl Draft {
     }
 
     /// Systematic sampling. The lenders' excess rows are laid end to end, and so is the borrowers' room. A chunk goes to the
-    /// host that lies under one of its rows, and `turn` says which row. Rows are counted in parts of `1 / hosts`.
-    fn level_on_average(&mut self, turn: u32) {
-        let (hosts, share) = (self.loads.len() as u64, self.loads.iter().sum::<u64>());
-        let room_ends = Vec::from_iter(self.loads.iter().scan(0, |end, load| {
-            *end += share.saturating_sub(load * hosts);
+    /// host that lies under one of its rows, and `turn` says which row. Rows are counted in parts of one over all `shares`.
+    fn level_on_average(&mut self, shares: &[u32], turn: u32) {
+        let (parts, rows) =
+            (shares.iter().copied().map(u64::from).sum::<u64>(), self.loads.iter().sum::<u64>());
+        let hosts =
+            self.loads.iter().zip(shares).map(|(load, &share)| (load * parts, rows * u64::from(share)));
+        let room_ends = Vec::from_iter(hosts.clone().scan(0, |end, (load, share)| {
+            *end += share.saturating_sub(load);
             Some(*end)
         }));
-        let (excesses, mut at) =
-            (Vec::from_iter(self.loads.iter().map(|load| (load * hosts).saturating_sub(share))), 0);
+        let (excesses, mut at) = (Vec::from_iter(hosts.map(|(load, share)| load.saturating_sub(share))), 0);
         for (lender, mut excess) in excesses.into_iter().enumerate() {
             let mut queues = std::mem::take(&mut self.residents[lender]);
             queues.sort_by_key(|&queue| Reverse(self.unspilled[queue as usize]));
@@ -245,7 +291,7 @@ impl Draft {
                 while excess > 0 && self.unspilled[queue as usize] > 0 {
                     let end = self.unspilled[queue as usize];
                     let start = (end - 1) / self.chunk_rows * self.chunk_rows;
-                    let size = (end - start) * hosts;
+                    let size = (end - start) * parts;
                     let (part, first) =
                         (size.min(excess), ((u128::from(turn) * u128::from(size)) >> 32) as u64);
                     // The rows that decide are a chunk apart along the line, so no borrower gets every lender's last chunk.

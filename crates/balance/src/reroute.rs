@@ -1,7 +1,7 @@
 //! Gives an assignment whose expert is full to the token's best expert that has room.
 //!
 //! The rule is sequential: [`reroute`] takes assignments in canonical order, and each sees the room that all earlier ones
-//! have left. So it is causal, it does not depend on the hosts, and it moves only what would have been dropped.
+//! have left. So it is causal, it does not depend on the hosts, and it moves only the choices of tokens that would have lost one.
 //!
 //! Hosts apply it in parallel, each to its own parts of that order, from a guess of the room at the start of each part.
 //! [`stale_parts`] finds the parts whose guess made a difference. The first of those then gets the true room, so the
@@ -26,6 +26,11 @@ pub fn reroute(
     assert!(room_e.len() == bias_e.len() && chosen_tk.len() * bias_e.len() == scores_te.len() * top_k);
     for (scores_e, chosen_k) in scores_te.chunks_exact(bias_e.len()).zip(chosen_tk.chunks_exact_mut(top_k)) {
         let mut is_refused_k = Vec::from_iter(chosen_k.iter().map(|&expert| room_e[expert as usize] == 0));
+        if let Some(limit) =
+            limit.filter(|it| it.leaves_full_groups && it.moves_whole_tokens && is_refused_k.contains(&true))
+        {
+            give_up_binding_choices(limit, chosen_k, room_e, &mut is_refused_k);
+        }
         for choice in 0..top_k {
             if is_refused_k[choice] {
                 let (experts, is_new) = (bias_e.len(), |expert| !chosen_k.contains(&expert));
@@ -55,6 +60,25 @@ pub fn reroute(
         }
     }
     rerouted
+}
+
+/// If some groups have room for all of a token's choices, it gives up those that would keep it out of all such groups.
+/// Its better choices stay first.
+fn give_up_binding_choices(limit: GroupLimit, chosen_k: &[u32], room_e: &[u64], is_refused_k: &mut [bool]) {
+    let (experts, mut staying) = (room_e.len(), Vec::new());
+    let open_groups = |staying: &[u32]| {
+        let free = (0..experts as u32).filter(|it| room_e[*it as usize] > 0 && !staying.contains(it));
+        limit.open_groups(experts, staying.iter().copied(), free, chosen_k.len() - staying.len())
+    };
+    if !open_groups(&[]).contains(&true) {
+        return;
+    }
+    for (&expert, is_refused) in chosen_k.iter().zip(is_refused_k).filter(|(_, is_refused)| !**is_refused) {
+        match open_groups(&staying)[expert as usize / (experts / limit.groups)] {
+            true => staying.push(expert),
+            false => *is_refused = true,
+        }
+    }
 }
 
 fn best_with_room(

@@ -41,6 +41,11 @@ proptest! {
         };
         let mut records: Vec<_> = records.into_iter().map(record).collect();
         let bytes = encode_log(records.clone());
+        let mut parts = [StepLog::default(), StepLog::default()];
+        records.iter().rev().enumerate().for_each(|(index, &record)| parts[index % 2].push(record));
+        let [mut merged, other] = parts;
+        merged.merge(&other);
+        prop_assert_eq!(&merged.encode(), &bytes);
         records.sort();
         prop_assert_eq!(decode_log(7, &bytes), Ok(records));
         prop_assert_eq!(decode_log(7, &bytes[..bytes.len() - 1]), Err(AccountingError::Damaged));

@@ -23,8 +23,13 @@ impl Layer {
     }
 
     fn within_groups(mut self, groups: usize, top_groups: usize) -> Self {
-        self.shape.group_limit =
-            Some(GroupLimit { groups, top_groups, ranks_by_best: false, leaves_full_groups: false });
+        self.shape.group_limit = Some(GroupLimit {
+            groups,
+            top_groups,
+            ranks_by_best: false,
+            leaves_full_groups: false,
+            moves_whole_tokens: false,
+        });
         Self { controller: Controller::new(&self.config, self.shape), ..self }
     }
 

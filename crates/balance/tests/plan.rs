@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use trimtab_balance::Plan;
+use trimtab_balance::{Leeway, Plan};
 
 #[derive(Debug)]
 struct Case {
@@ -94,6 +94,23 @@ proptest! {
     }
 
     #[test]
+    fn with_leeway_no_speeds_and_no_chunks_keep_a_host_above_its_ceiling(case in cases(0..200u32), spills: bool) {
+        const TURNS: u32 = 64;
+        let Case { kept, chunk_rows, holders, speeds } = &case;
+        let kept = Vec::from_iter(kept.iter().map(|rows| rows % 3 * chunk_rows));
+        let (shares, mut sums) = (Vec::from_iter(speeds.iter().map(|it| 1 + it % 3)), vec![0; speeds.len()]);
+        for turn in 0..TURNS {
+            let leeway = &mut Leeway::new(1.0, shares.clone(), 1.2, spills.then_some(0.1));
+            let plan = Plan::with_leeway(&kept, *chunk_rows, holders, speeds, leeway, turn * (u32::MAX / TURNS + 1));
+            sums.iter_mut().zip(plan.loads()).for_each(|(sum, load)| *sum += load);
+        }
+        let unit = kept.iter().sum::<u64>() as f64 / f64::from(shares.iter().sum::<u32>());
+        for (sum, share) in sums.into_iter().zip(shares) {
+            prop_assert!(sum as f64 <= 1.2 * unit * f64::from(share * TURNS) + *chunk_rows as f64);
+        }
+    }
+
+    #[test]
     fn equal_hosts_end_level(case in cases(Just(100))) {
         let mean = case.mean().ceil();
         prop_assert!(busiest(&case.plan(true)) <= (1.03 * mean).max(mean + case.chunk_rows as f64));
@@ -163,9 +180,10 @@ fn a_few_fast_hosts_take_work_up_to_the_ceiling() {
 #[test]
 fn with_leeway_an_excess_that_cancels_is_not_spilled_and_one_that_lasts_is() {
     let run = |kept: &dyn Fn(usize) -> [u64; 2]| {
-        let mut leeway = trimtab_balance::Leeway::new(40, 0.125);
-        let plans =
-            Vec::from_iter((0..40).map(|it| Plan::with_leeway(&kept(it), 10, &[0, 1], &[1, 1], &mut leeway)));
+        let mut leeway = Leeway::new(40.0, vec![1, 1], 1.25, Some(0.125));
+        let plans = Vec::from_iter(
+            (0..40).map(|it| Plan::with_leeway(&kept(it), 10, &[0, 1], &[1, 1], &mut leeway, 0)),
+        );
         let spilled = plans.iter().filter(|plan| plan.of_queue(0).len() + plan.of_queue(1).len() > 2).count();
         (spilled, plans.iter().map(|plan| plan.loads()[0]).sum::<u64>())
     };

@@ -33,6 +33,7 @@ fn layers() -> impl Strategy<Value = Layer> {
                 top_groups: k,
                 ranks_by_best: false,
                 leaves_full_groups: false,
+                moves_whole_tokens: false,
             });
             let limit = limit.map(|limit| GroupLimit { top_groups: 1.max(limit.top_groups - 1), ..limit });
             let room_e = draw("room", experts, 1 + (1 + seed as usize % 4) * tokens * k / experts).collect();
@@ -112,12 +113,32 @@ proptest! {
     }
 
     #[test]
-    fn so_they_do_if_tokens_leave_full_groups(mut layer in layers(), part_tokens in 1..40usize) {
+    fn so_they_do_if_tokens_leave_full_groups(mut layer in layers(), part_tokens in 1..40usize, moves_whole_tokens: bool) {
         let groups = (2..).find(|groups| layer.bias_e.len() % groups == 0).unwrap();
-        layer.limit = Some(GroupLimit { groups, top_groups: 1 + part_tokens % (groups - 1), ..ONE_OF_THREE });
+        layer.limit = Some(GroupLimit { groups, top_groups: 1 + part_tokens % (groups - 1), moves_whole_tokens, ..ONE_OF_THREE });
         let mut chosen_tk = layer.chosen_tk.clone();
         reroute(&layer.scores_te, &layer.bias_e, layer.limit, &mut chosen_tk, &mut layer.room_e.clone());
         prop_assert_eq!(layer.in_parallel(part_tokens).0, chosen_tk);
+    }
+
+    #[test]
+    fn a_token_loses_a_choice_only_if_no_allowed_groups_have_room_for_all(
+        room_e in prop::collection::vec(0..2u64, 15),
+        (top_groups, first_k) in (1..4usize).prop_flat_map(|groups| {
+            let of_the_first_groups = Vec::from_iter(0..3 * groups as u32);
+            (Just(groups), prop::sample::subsequence(of_the_first_groups, 1..=3 * groups).prop_shuffle())
+        }),
+        scores_e in prop::collection::vec(0.0..1f32, 15),
+    ) {
+        let (limit, mut chosen_k) = (GroupLimit { groups: 5, top_groups, ..ONE_OF_THREE }, first_k.clone());
+        reroute(&scores_e, &[0.0; 15], Some(limit), &mut chosen_k, &mut room_e.clone());
+        let mut room_g = Vec::from_iter(room_e.chunks(3).map(|it| it.iter().sum::<u64>() as usize));
+        room_g.sort_unstable();
+        let could_fit = room_g.iter().rev().take(top_groups).sum::<usize>() >= first_k.len();
+        prop_assert_eq!(chosen_k.iter().all(|&it| room_e[it as usize] > 0), could_fit);
+        prop_assert_eq!(BTreeSet::from_iter(&chosen_k).len(), first_k.len());
+        chosen_k.retain(|&it| room_e[it as usize] > 0);
+        prop_assert!(BTreeSet::from_iter(chosen_k.iter().map(|it| it / 3)).len() <= top_groups);
     }
 
     #[test]
@@ -138,8 +159,13 @@ fn scores_that_are_not_finite_still_find_distinct_experts() {
     }
 }
 
-const ONE_OF_THREE: GroupLimit =
-    GroupLimit { groups: 3, top_groups: 1, ranks_by_best: false, leaves_full_groups: true };
+const ONE_OF_THREE: GroupLimit = GroupLimit {
+    groups: 3,
+    top_groups: 1,
+    ranks_by_best: false,
+    leaves_full_groups: true,
+    moves_whole_tokens: true,
+};
 
 fn experts_of_a_token_in_the_first_group(mut room_e: [u64; 6]) -> [u32; 2] {
     let mut chosen_k = [0, 1];
@@ -155,10 +181,13 @@ fn a_token_leaves_a_full_group_for_the_best_that_takes_all_its_choices() {
 }
 
 #[test]
-#[should_panic(expected = "see docs/known-issues.md")]
 fn nothing_is_dropped_while_another_group_has_room() {
-    assert!(
-        !experts_of_a_token_in_the_first_group([1, 0, 1, 1, 1, 1]).contains(&1),
-        "see docs/known-issues.md"
-    );
+    assert_eq!(experts_of_a_token_in_the_first_group([1, 0, 1, 1, 1, 1]), [2, 3]);
+}
+
+#[test]
+fn in_an_earlier_job_a_choice_that_has_room_stays() {
+    let (limit, mut chosen_k) = (GroupLimit { moves_whole_tokens: false, ..ONE_OF_THREE }, [0, 1]);
+    reroute(&[0.5; 6], &[0.0; 6], Some(limit), &mut chosen_k, &mut [1, 0, 1, 1, 1, 1]);
+    assert_eq!(chosen_k, [0, 1]);
 }

@@ -102,6 +102,10 @@ fn a_notice_that_is_shorter_than_the_step_costs_only_unfinished_microbatches() {
         let (digests, carried) = run(3, ONE_GROUP, |cluster| assert!(cluster.give_notice(1, notice_ms)));
         assert!(digests == clean && carried >= MICROBATCHES / 4, "{carried} carried after {notice_ms} ms");
     }
+    // Such a notice ends about when the step does, which may leave nothing to carry.
+    for notice_ms in [4500, 5000, 5500] {
+        assert!(run(3, ONE_GROUP, |cluster| assert!(cluster.give_notice(1, notice_ms))).0 == clean);
+    }
 }
 
 #[test]

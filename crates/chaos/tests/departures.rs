@@ -69,18 +69,23 @@ fn await_exits(cluster: &mut Scripted<'_>, hosts: &[Node]) {
     cluster.poll_until("they exit", 1, |it| hosts.iter().all(|&host| it.has_exited(host)));
 }
 
-/// The holders of each file of the step that the job's record names, apart from the hosts that are `gone`.
-fn holders(cluster: &Scripted<'_>, job: &str, gone: &[Node]) -> Vec<Vec<Node>> {
+fn files_of_the_saved_step(cluster: &Scripted<'_>, job: &str) -> Vec<FileId> {
     let mut record: Value = serde_json::from_slice(&cluster.record(&format!("jobs/{job}")).unwrap()).unwrap();
     let id: FileId = serde_json::from_value(record["saved"]["manifest"].take()).unwrap();
     let disks = Vec::from_iter(cluster.layout().hosts().map(|host| cluster.files(host)));
     let file = disks.iter().find_map(|disk| File::checked(&id, disk.get(&id.to_string())?.clone()));
     let manifest = Manifest::from_file(&file.expect("no disk has the manifest")).unwrap();
+    manifest.files().cloned().chain([id]).collect()
+}
+
+/// The holders of each file of the step that the job's record names, apart from the hosts that are `gone`.
+fn holders(cluster: &Scripted<'_>, job: &str, gone: &[Node]) -> Vec<Vec<Node>> {
+    let disks = Vec::from_iter(cluster.layout().hosts().map(|host| cluster.files(host)));
     let holders = |file: &FileId| {
         let has_it = |host: &Node| !gone.contains(host) && disks[*host].contains_key(&file.to_string());
         cluster.layout().hosts().filter(has_it).collect()
     };
-    manifest.files().chain([&id]).map(holders).collect()
+    files_of_the_saved_step(cluster, job).iter().map(holders).collect()
 }
 
 fn fewest_copies(cluster: &Scripted<'_>, job: &str, gone: &[Node]) -> usize {
@@ -433,12 +438,21 @@ fn on_a_large_state(seconds: u64, script: impl FnOnce(&mut Scripted<'_>, Ailment
 }
 
 fn on_a_buffered_state(seconds: u64, window_bytes: usize, script: impl FnOnce(&mut Scripted<'_>, Ailment)) {
-    let settings = ["model.expert_width=128", "save.keep_every=0", "save.rollback_share=0", "eval.every=0"];
     let mut scenario = pool(5, 0, 2);
     scenario.weather.window_bytes = window_bytes;
+    on_the_state_of(scenario, &[2, 3, 4], seconds, script);
+}
+
+fn on_the_state_of(
+    scenario: Scenario,
+    storage_only: &[Node],
+    seconds: u64,
+    script: impl FnOnce(&mut Scripted<'_>, Ailment),
+) {
+    let settings = ["model.expert_width=128", "save.keep_every=0", "save.rollback_share=0", "eval.every=0"];
     SIMULATOR.run_script(1, &scenario, &settings, |cluster| {
         cluster.answers_while_computing = true;
-        keep_for_storage(cluster, &[2, 3, 4]);
+        keep_for_storage(cluster, storage_only);
         await_steps(cluster, 4);
         let state_bytes = cluster.job_file(&settings).description().sum(|chunk| chunk.bytes());
         script(cluster, Ailment::NarrowLink { kbit_per_s: 8 * state_bytes / 1000 / seconds });
@@ -553,9 +567,7 @@ fn kept_steps_are_handed_over_before_a_step_that_is_not_saved_yet() {
     });
 }
 
-/// This and the next are among the known issues.
 #[test]
-#[should_panic(expected = "the job is lost")]
 fn a_hand_over_outlasts_a_restart_of_the_only_server() {
     on_a_large_state(8, |cluster, link| {
         pause(cluster, "job");
@@ -572,9 +584,8 @@ fn a_hand_over_outlasts_a_restart_of_the_only_server() {
 }
 
 #[test]
-#[should_panic(expected = "the job is lost")]
 fn a_running_job_hands_over_a_state_that_takes_nearly_all_of_the_notice() {
-    on_a_large_state(44, |cluster, link| {
+    on_a_large_state(40, |cluster, link| {
         slow_down(cluster, &[0, 1], link);
         give_notice(cluster, &[0, 1], NOTICE_MS);
         await_exits(cluster, &[0, 1]);
@@ -583,7 +594,6 @@ fn a_running_job_hands_over_a_state_that_takes_nearly_all_of_the_notice() {
 }
 
 #[test]
-#[should_panic(expected = "the job is lost")]
 fn a_running_job_whose_shards_fit_a_sockets_buffer_is_handed_over() {
     for after_ms in [1000, 3000, 6000] {
         on_a_buffered_state(24, 1 << 20, |cluster, link| {
@@ -594,4 +604,153 @@ fn a_running_job_whose_shards_fit_a_sockets_buffer_is_handed_over() {
             assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
         });
     }
+}
+
+fn restart_the_server(cluster: &mut Scripted<'_>, meanwhile: impl FnOnce(&mut Scripted<'_>)) {
+    let server = cluster.leader();
+    cluster.disrupt(&[server], Disruption::Kill);
+    meanwhile(cluster);
+    cluster.revive(server);
+}
+
+#[test]
+fn a_notice_that_comes_while_the_only_server_restarts_is_used() {
+    on_a_large_state(8, |cluster, _| {
+        pause(cluster, "job");
+        restart_the_server(cluster, |cluster| {
+            cluster.wait(12_000);
+            give_notice(cluster, &[0, 1], NOTICE_MS);
+            cluster.wait(2000);
+        });
+        await_exits(cluster, &[0, 1]);
+        assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
+    });
+}
+
+#[test]
+fn a_new_leader_does_not_begin_half_sent_copies_again() {
+    for after_ms in [3000, 10_000, 14_000] {
+        on_a_large_state(40, |cluster, link| {
+            pause(cluster, "job");
+            slow_down(cluster, &[0, 1], link);
+            give_notice(cluster, &[0, 1], NOTICE_MS);
+            cluster.wait(after_ms);
+            restart_the_server(cluster, |cluster| cluster.wait(200));
+            await_exits(cluster, &[0, 1]);
+            assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost after {after_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn a_stable_host_leaves_no_step_of_a_running_job_on_a_spot_host_alone() {
+    LazyLock::force(&SIMULATOR);
+    let cases = [4, 9, 14, 19].into_par_iter().flat_map(|it| [(it, 0), (it, 3000), (it, 9000)]);
+    let losses = cases.filter(|&(seconds, after_ms)| {
+        let mut is_lost = false;
+        on_the_state_of(pool(3, 1, 2), &[1, 2], seconds, |cluster, link| {
+            slow_down(cluster, &[0], link);
+            cluster.wait(after_ms);
+            give_notice(cluster, &[0], NOTICE_MS);
+            await_exits(cluster, &[0]);
+            is_lost = fewest_copies(cluster, "job", &[0, 3]) == 0;
+        });
+        is_lost
+    });
+    assert_eq!(losses.collect::<Vec<_>>(), []);
+}
+
+#[test]
+fn one_jobs_last_stable_copy_goes_before_the_older_steps_of_another() {
+    on_the_state_of(pool(4, 1, 2), &[2, 3, 4], 12, |cluster, link| {
+        pause(cluster, "job");
+        cluster.storage_only.retain(|&host| host != 4);
+        cluster.disrupt(&[4], Disruption::Kill);
+        cluster.revive(4);
+        keep_for_storage(cluster, &[1]);
+        cluster.submit("other", "ada", &["model.expert_width=160", "save.keep_every=0", "eval.every=0"]);
+        cluster.wait_until("it saves", |it| it.job("other").unwrap().saved_step > 1);
+        pause(cluster, "other");
+        assert!(holders(cluster, "job", &[]).contains(&vec![0, 1]));
+        assert!(holders(cluster, "other", &[]).contains(&vec![0, 4]));
+        slow_down(cluster, &[0, 1], link);
+        give_notice(cluster, &[0, 1], 27_000);
+        await_exits(cluster, &[0, 1]);
+        assert!(
+            ["job", "other"].iter().all(|job| fewest_copies(cluster, job, &[0, 1, 4]) > 0),
+            "a job is lost"
+        );
+    });
+}
+
+#[test]
+fn state_that_forks_share_is_handed_over_once() {
+    on_a_large_state(16, |cluster, link| {
+        pause(cluster, "job");
+        let forks = ["f0", "f1", "f2", "f3"];
+        for fork in forks {
+            cluster.fork(("job", None), fork, &["hosts=3", "min_hosts=3"], |_| {});
+            assert_eq!(fewest_copies(cluster, fork, &[0, 1]), 0);
+        }
+        slow_down(cluster, &[0, 1], link);
+        give_notice(cluster, &[0, 1], NOTICE_MS);
+        await_exits(cluster, &[0, 1]);
+        for job in forks.into_iter().chain(["job"]) {
+            assert!(fewest_copies(cluster, job, &[0, 1]) > 0, "{job} is lost");
+        }
+    });
+}
+
+#[test]
+fn the_whole_forms_of_a_paused_job_wait_for_the_only_copy_of_another() {
+    const SETTINGS: [&str; 4] =
+        ["model.expert_width=512", "save.keep_every=0", "save.rollback_share=0", "eval.every=0"];
+    SIMULATOR.run_script(1, &Scenario { snapshot_every: Some(4), ..pool(5, 0, 2) }, &SETTINGS, |cluster| {
+        cluster.answers_while_computing = true;
+        keep_for_storage(cluster, &[2, 3, 4]);
+        await_steps(cluster, 6);
+        pause(cluster, "job");
+        cluster.submit("other", "ada", &[&SETTINGS[..], &["seed=99"]].concat());
+        cluster.wait_until("it saves", |it| it.job("other").unwrap().saved_step > 6);
+        pause(cluster, "other");
+        let files = ["job", "other"].map(|job| files_of_the_saved_step(cluster, job));
+        let bytes: u64 = files.iter().flatten().map(|file| file.bytes).sum();
+        slow_down(cluster, &[0, 1], Ailment::NarrowLink { kbit_per_s: 8 * bytes / 1000 / 38 });
+        give_notice(cluster, &[0, 1], NOTICE_MS);
+        await_exits(cluster, &[0, 1]);
+        for job in ["job", "other"] {
+            assert!(fewest_copies(cluster, job, &[0, 1]) > 0, "{job} is lost");
+        }
+    });
+}
+
+#[test]
+fn a_notice_during_a_drain_sends_no_last_copy_twice() {
+    for after_ms in [0, 500, 2000] {
+        on_a_large_state(20, |cluster, link| {
+            pause(cluster, "job");
+            slow_down(cluster, &[0, 1], link);
+            let drain = |leader: Leader| async move {
+                let [one, other] = ["h0", "h1"].map(|id| id.parse().unwrap());
+                futures::try_join!(leader.drain(&one, true), leader.drain(&other, true))
+            };
+            cluster.ask(60_000, drain).unwrap();
+            cluster.wait(after_ms);
+            give_notice(cluster, &[0, 1], NOTICE_MS);
+            await_exits(cluster, &[0, 1]);
+            assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost after {after_ms} ms");
+        });
+    }
+}
+
+/// It is among the known issues.
+#[test]
+#[should_panic(expected = "the job is lost")]
+fn a_running_job_hands_over_a_state_whose_bytes_alone_just_fit_the_notice() {
+    on_a_large_state(44, |cluster, link| {
+        slow_down(cluster, &[0, 1], link);
+        give_notice(cluster, &[0, 1], NOTICE_MS);
+        await_exits(cluster, &[0, 1]);
+        assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
+    });
 }

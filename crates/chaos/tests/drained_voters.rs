@@ -2,9 +2,9 @@
 
 use std::sync::LazyLock;
 
-use trimtab_chaos::nemesis::{Disruption, Layout, Node, Testbed};
+use trimtab_chaos::nemesis::{Disruption, Layout, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
-use trimtab_coordinator::{Account, HostState, HostView, Leader};
+use trimtab_coordinator::{Account, DesiredState, HostState, HostView, Leader};
 
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
 
@@ -95,5 +95,64 @@ fn a_spot_host_may_be_forgotten_again_under_the_next_leader() {
         cluster.disrupt(&[server], Disruption::Kill);
         cluster.revive(server);
         assert!(cluster.ask(30_000, forget).is_some());
+    });
+}
+
+/// Runs a job on two hosts of a pool that has so many stable ones, and no others.
+fn run_without_spot_hosts(host_count: usize, script: impl FnOnce(&mut Scripted<'_>)) {
+    let mut scenario = Scenario { hosts_wanted: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count, copies: 2, ..scenario.layout };
+    scenario.weather.phase_ms_max = 100;
+    SIMULATOR.run_script(0, &scenario, &[], |cluster| {
+        save_more(cluster);
+        script(cluster);
+    });
+}
+
+#[test]
+fn one_host_of_two_is_released_once_the_only_job_is_deleted() {
+    for (host, is_drained_first) in [(0, false), (0, true), (1, false), (1, true)] {
+        run_without_spot_hosts(2, |cluster| {
+            if is_drained_first {
+                drain(cluster, host);
+                cluster.wait(15_000);
+            }
+            let delete = async |leader: Leader| {
+                leader.set_desired_state(&"job".parse().unwrap(), DesiredState::Delete).await
+            };
+            assert!(cluster.ask(30_000, delete).is_some());
+            drain(cluster, host);
+            await_release(cluster, host);
+        });
+    }
+}
+
+fn lose_the_only_host_that_is_not_drained(cluster: &mut Scripted<'_>) {
+    [1, 2].into_iter().for_each(|host| drain(cluster, host));
+    [1, 2].into_iter().for_each(|host| await_release(cluster, host));
+    cluster.disrupt(&[0], Disruption::Kill);
+    cluster.wait(10_000);
+}
+
+/// It is among the known issues.
+#[test]
+#[should_panic(expected = "the order is not confirmed")]
+fn drained_hosts_can_return_to_service_while_the_only_other_one_is_down() {
+    run(|cluster| {
+        lose_the_only_host_that_is_not_drained(cluster);
+        let undo = async |leader: Leader| leader.drain(&"h1".parse().unwrap(), false).await;
+        assert!(cluster.ask(60_000, undo).is_some(), "the order is not confirmed");
+    });
+}
+
+#[test]
+fn they_can_once_that_one_is_forgotten() {
+    run(|cluster| {
+        lose_the_only_host_that_is_not_drained(cluster);
+        assert!(
+            cluster.ask(30_000, async |leader: Leader| leader.forget(&"h0".parse().unwrap()).await).is_some()
+        );
+        assert!([1, 2].into_iter().all(|host| cluster.order(Order::Undrain(host), 60_000)));
+        save_more(cluster);
     });
 }

@@ -49,7 +49,6 @@ fn a_file_that_two_hosts_wrote_stays_until_both_are_done_with_it() {
 #[test]
 fn a_file_that_a_drop_log_has_twice_stays_when_one_of_the_two_is_merged() {
     let mut scenario = Scenario { hosts_wanted: 2, save_every: 2, ..scenario(3, 2) };
-    // A submission first saves the finished steps, so step 3 must outlast the save of step 2.
     scenario.weather.phase_ms_max = 400;
     let settings = [
         "tokens_per_step=147456",
@@ -65,6 +64,15 @@ fn a_file_that_a_drop_log_has_twice_stays_when_one_of_the_two_is_merged() {
     simulator.run_script(0, &scenario, &settings, |cluster| {
         // The job is admitted only with room for a million such steps.
         cluster.set_disk_capacity(1 << 60);
+        cluster.end_random_audits();
+        // A submission first saves the finished steps, so step 3 must not end before it.
+        cluster.poll_until("both hosts write step 2", 1, |it| {
+            let ids = it.layout().hosts().flat_map(|host| it.files(host)).map(|(name, _)| name);
+            let is_shard =
+                |name: &String| FileId::parse(name).is_some_and(|id| id.kind.is_state() && id.step == 2);
+            BTreeSet::from_iter(ids.filter(is_shard)).len() >= 2
+        });
+        cluster.hold_trainers(true);
         assert!(names_a_file_twice(cluster, 2));
         let mut job = cluster.job_file(&[&settings[..], &["hosts=3"]].concat());
         job.spec.save.every = 1;
@@ -73,9 +81,15 @@ fn a_file_that_a_drop_log_has_twice_stays_when_one_of_the_two_is_merged() {
             async move { leader.submit(&"job".parse().unwrap(), "ada", job).await }
         });
         assert_eq!(submitted.unwrap().saved_step, 2);
+        cluster.hold_trainers(false);
         assert!(!names_a_file_twice(cluster, 3));
         assert!(!names_a_file_twice(cluster, 4));
-        let steps = cluster.recorder().saved_after(0.0);
+        // Each further step would take many seconds to simulate.
+        cluster.hold_trainers(true);
+        let read = |leader: trimtab_coordinator::Leader| async move {
+            leader.steps(&"job".parse().unwrap(), 1, 3).await
+        };
+        let steps = cluster.ask(30_000, read).unwrap();
         assert_eq!(steps[2].layers[0].host_load.len(), 3, "step 3 was computed on two hosts");
     });
 }

@@ -255,3 +255,27 @@ fn whole_forms_that_are_slow_to_store_keep_no_lost_copy_waiting() {
         }
     });
 }
+
+#[test]
+fn frozen_weights_keep_their_first_files_through_changes_of_hosts() {
+    run_with(&["lora.rank=2", "save.keep_every=4"], HOSTS, 2, 1, |cluster| {
+        for host in 0..HOSTS {
+            if host % 2 == 0 {
+                assert!(cluster.give_notice(host, 25_000));
+                cluster.wait_until("it exits", |it| it.has_exited(host));
+            }
+            cluster.disrupt(&[host], Disruption::Kill);
+            spoil(cluster, host, "", |_| None);
+            for has_returned in [false, true] {
+                if has_returned {
+                    cluster.revive(host);
+                    cluster.wait_until("it trains", |it| it.job("job").unwrap().hosts.len() == HOSTS);
+                }
+                save_more(cluster, 2);
+                assert!(fewest_holders(cluster) >= 2);
+                let mut frozen = chunks(cluster).into_iter().step_by(2).take(60);
+                assert!(frozen.all(|(it, _)| it.snapshot.file.step == 1), "host {host}, {has_returned}");
+            }
+        }
+    });
+}

@@ -201,3 +201,61 @@ fn the_loss_of_any_role_at_any_message_costs_one_restart_at_most() {
         assert!(waste.restarts <= 1 && waste.repeated_steps <= 2, "{case}: {waste:?}");
     });
 }
+
+/// No host is lost, so the leader learns of it only from a report, and a successor's must wait for its start.
+#[test]
+fn links_between_hosts_that_are_reset_at_any_message_cost_one_restart_at_most() {
+    let (rank_0, survivor, leaver) = (0, 2, 3);
+    let cases = (0..stages_of_a_replacement())
+        .flat_map(|stage| [rank_0, survivor, leaver, SPARE].map(|it| (stage, it)));
+    Vec::from_iter(cases).into_par_iter().for_each(|(stage, victim)| {
+        let case = format!("the links of {victim} at stage {stage}");
+        let waste = waste_of((stage + victim) as u64, 1, |cluster| {
+            assert!(cluster.give_notice(leaver, NOTICE_MS));
+            cluster.poll_until("it has come so far", 1, |it| it.stages() > stage);
+            cluster.reset_links(victim, &Vec::from_iter(0..=SPARE));
+            let struck_s = cluster.now_s();
+            await_steps(cluster, 3);
+            assert!(cluster.now_s() - struck_s < 30.0, "{case}");
+        });
+        assert!(waste.restarts <= 1 && waste.repeated_steps <= 2, "{case}: {waste:?}");
+    });
+}
+
+/// It is among the known issues.
+#[test]
+#[should_panic(expected = "the join has stalled the job")]
+fn a_join_on_narrow_links_delays_no_save_by_more_than_a_step() {
+    let mut scenario = Scenario { hosts_wanted: 3, snapshot_every: Some(16), ..Scenario::clean(0) };
+    (scenario.layout.host_count, scenario.layout.copies) = (3, 2);
+    SIMULATOR.run_script(
+        0,
+        &scenario,
+        &["model.expert_width=512", "save.keep_every=0", "eval.every=0"],
+        |cluster| {
+            await_steps(cluster, 1);
+            assert!(cluster.order(Order::Drain(2), 60_000));
+            await_steps(cluster, 20);
+            (0..3).for_each(|host| {
+                _ = cluster.set_ailing(host, Ailment::NarrowLink { kbit_per_s: 2000 }, true)
+            });
+            await_steps(cluster, 3);
+            let longest_gap_s = |cluster: &mut Scripted<'_>| {
+                let gaps = (0..20).map(|_| {
+                    let began_s = cluster.now_s();
+                    await_steps(cluster, 1);
+                    cluster.now_s() - began_s
+                });
+                gaps.fold(0.0, f64::max)
+            };
+            let usual_s = longest_gap_s(cluster);
+            assert!(cluster.order(Order::Undrain(2), 60_000));
+            let gap_s = longest_gap_s(cluster);
+            assert_eq!(hosts(cluster), "h0 h1 h2");
+            assert!(
+                gap_s <= 2.0 * usual_s,
+                "the join has stalled the job for {gap_s} s, with saves of {usual_s} s"
+            );
+        },
+    );
+}

@@ -18,10 +18,19 @@ const DROPLESS: &str = "balance.capacity_factor=inf";
 
 /// Each step's digest, and the counts of recomputed microbatches that are not 0.
 fn run(seed: u64, overrides: &[&str], triggers: &[Trigger]) -> (Vec<String>, Vec<u64>) {
+    run_and_count_repeats(seed, overrides, triggers).0
+}
+
+/// The same, with the number of steps that were begun again.
+fn run_and_count_repeats(
+    seed: u64,
+    overrides: &[&str],
+    triggers: &[Trigger],
+) -> ((Vec<String>, Vec<u64>), usize) {
     let mut scenario = Scenario { hosts_wanted: HOSTS, ..Scenario::clean(IN_GROUPS) };
     (scenario.layout.host_count, scenario.layout.copies) = (HOSTS + 2, 3);
     (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (200, 4);
-    let mut steps = BTreeMap::new();
+    let (mut steps, mut repeats) = (BTreeMap::new(), 0);
     Simulator::new().unwrap().run_script(seed, &scenario, overrides, |cluster: &mut Scripted<'_>| {
         cluster.answers_while_computing = true;
         cluster.wait_until("it is under way", |it| it.committed_step() >= Some(3));
@@ -32,10 +41,11 @@ fn run(seed: u64, overrides: &[&str], triggers: &[Trigger]) -> (Vec<String>, Vec
             BTreeMap::from_iter(records.map(|it| (it.step, it.clone())))
         };
         cluster.wait_until("clients have seen its steps", |it| seen(it).len() == STEPS as usize);
-        steps = seen(cluster);
+        (steps, repeats) = (seen(cluster), cluster.take_waste().repeated_steps);
     });
     let recomputed = steps.values().map(|it| it.extras["recomputed_microbatches"].as_u64().unwrap());
-    (steps.values().map(|it| it.digest.clone()).collect(), recomputed.filter(|&count| count > 0).collect())
+    let digests = steps.values().map(|it| it.digest.clone()).collect();
+    ((digests, recomputed.filter(|&count| count > 0).collect()), repeats)
 }
 
 fn kill_in_the_backward_pass() -> Trigger {
@@ -48,11 +58,10 @@ fn only_the_lost_hosts_group_has_its_microbatches_computed_again() {
     assert!(none.is_empty());
     for disruption in [Disruption::Kill, Disruption::Freeze] {
         let trigger = Trigger { disruption, ..kill_in_the_backward_pass() };
-        assert_eq!(
-            run(1, &[DROPLESS], &[trigger]),
-            (clean.clone(), vec![MICROBATCHES / 4]),
-            "{disruption:?}"
-        );
+        let (outcome, repeats) = run_and_count_repeats(1, &[DROPLESS], &[trigger]);
+        // The step before is interrupted too if it is still being saved.
+        assert!((1..=2).contains(&repeats), "{disruption:?}: {repeats}");
+        assert_eq!(outcome, (clean.clone(), vec![MICROBATCHES / 4; repeats]), "{disruption:?}");
     }
 }
 

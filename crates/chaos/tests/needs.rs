@@ -2,10 +2,11 @@
 
 use std::sync::LazyLock;
 
-use trimtab_chaos::nemesis::{Ailment, Disruption, Layout, Node, Order, Testbed};
+use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Layout, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{JobState, Leader};
+use trimtab_job::Job;
 use trimtab_job::placement::footprint;
 
 const LIMIT_MS: u64 = 30_000;
@@ -81,6 +82,88 @@ fn only_a_stable_host_is_a_reason_for_a_second_copy() {
             assert_eq!(due.unwrap().len(), 1 - spot_hosts);
         });
     }
+}
+
+#[test]
+fn a_host_without_room_for_a_job_is_no_reason_for_a_second_copy() {
+    let mut scenario = pool(2, 0, 1);
+    scenario.layout.copies = 1;
+    SIMULATOR.run_script(0, &scenario, &LARGE_STATE, |cluster| {
+        assert_saves(cluster, 3, LIMIT_MS);
+        let spare = usize::from(state_bytes(cluster, 0) > 0);
+        let step_bytes = cluster.job_file(&LARGE_STATE).description().sum(|chunk| chunk.bytes());
+        for (steps, jobs_due) in [(1, 0), (100, 1)] {
+            cluster.set_disk_capacity_of(spare, steps * step_bytes);
+            cluster.wait(15_000);
+            let due = cluster.ask(LIMIT_MS, async |leader: Leader| Ok(leader.jobs_with_fewer_copies(2)));
+            assert_eq!(due.unwrap().len(), jobs_due);
+        }
+    });
+}
+
+#[test]
+fn a_fork_that_lacks_a_host_for_its_copies_names_it() {
+    let mut scenario = pool(3, 0, 3);
+    scenario.layout.copies = 3;
+    SIMULATOR.run_script(0, &scenario, &[], |cluster| {
+        assert_saves(cluster, 3, LIMIT_MS);
+        assert!(cluster.order(Order::Pause, LIMIT_MS));
+        cluster.disrupt(&[2], Disruption::Kill);
+        cluster.wait(10_000);
+        let refusal = cluster.ask(LIMIT_MS, async |leader: Leader| {
+            let fork = leader.begin_fork(&"job".parse().unwrap(), None, &"fork".parse().unwrap()).await?;
+            let mut job = Job::clone(&fork.parent);
+            job.spec.fork = Some(fork.point.clone());
+            Ok(fork.finish("ada", job).await.err().unwrap().to_string())
+        });
+        assert!(refusal.as_ref().unwrap().contains("host h2 does not answer"), "{refusal:?}");
+    });
+}
+
+#[test]
+fn a_job_whose_spot_hosts_vanish_before_they_have_loaded_saves_steps_without_them() {
+    SIMULATOR.run_script(0, &pool(3, 2, 5), &LARGE_STATE, |cluster| {
+        assert_saves(cluster, 10, LIMIT_MS);
+        let step_bytes = cluster.job_file(&LARGE_STATE).description().sum(|chunk| chunk.bytes());
+        // A fifth of the state takes 8 s.
+        let link = Ailment::NarrowLink { kbit_per_s: step_bytes / 5000 };
+        let mut steps = Vec::new();
+        for spot_host in [3, 4].repeat(20) {
+            cluster.disrupt(&[spot_host], Disruption::Kill);
+            cluster.replace_files(spot_host, Files::new());
+            cluster.replace_machine(spot_host);
+            if steps.len() < 2 {
+                cluster.set_ailing(spot_host, link, true);
+            }
+            cluster.revive(spot_host);
+            cluster.wait(3000);
+            steps.push(cluster.committed_step().unwrap());
+        }
+        assert!(steps.windows(11).all(|in_30_s| in_30_s[0] < in_30_s[10]), "it stands: {steps:?}");
+    });
+}
+
+#[test]
+fn a_job_that_has_lost_its_spot_hosts_one_by_one_takes_new_ones_while_the_stable_ones_are_taken() {
+    SIMULATOR.run_script(0, &pool(3, 3, 6), &["eval.every=0", "min_hosts=1"], |cluster| {
+        cluster.disrupt(&[3, 4, 5], Disruption::Kill);
+        cluster.submit("other", "ada", &["hosts=3", "min_hosts=3", "priority=9"]);
+        cluster.wait_until("the other job runs", |it| it.job("other").unwrap().saved_step > 3);
+        (3..6).for_each(|host| cluster.revive(host));
+        assert_saves(cluster, 40, 2 * LIMIT_MS);
+        for host in 3..6 {
+            cluster.take_waste();
+            cluster.disrupt(&[host], Disruption::Kill);
+            let has_restarted = |_| {
+                cluster.wait(10);
+                cluster.take_waste().restarts > 0
+            };
+            assert!(host == 5 || (0..LIMIT_MS / 10).any(has_restarted));
+        }
+        cluster.wait(LIMIT_MS);
+        (3..6).for_each(|host| cluster.revive(host));
+        assert_saves(cluster, 3, LIMIT_MS);
+    });
 }
 
 #[test]
@@ -183,9 +266,23 @@ fn a_job_does_without_the_spot_hosts_that_cannot_reach_the_only_stable_one() {
     });
 }
 
-/// It is among the known issues.
 #[test]
-#[should_panic(expected = "the leader keeps its lease")]
+fn servers_of_which_none_can_call_the_hosts_do_not_take_turns() {
+    SIMULATOR.run_script(0, &pool_of_two_racks(), &[], |cluster| {
+        assert_saves(cluster, 3, LIMIT_MS);
+        let leader = cluster.leader();
+        for server in 3..5 {
+            (0..3).for_each(|host| cluster.bar_calls(server, host));
+        }
+        restart(cluster, &[0, 1, 2]);
+        for _ in 0..60 {
+            cluster.wait(1000);
+            assert_eq!(cluster.leader(), leader);
+        }
+    });
+}
+
+#[test]
 fn a_leader_that_cannot_call_the_hosts_gives_way() {
     SIMULATOR.run_script(0, &pool_of_two_racks(), &[], |cluster| {
         assert_saves(cluster, 3, LIMIT_MS);

@@ -1,10 +1,12 @@
 //! A planned change discards no finished step, however far off the next save is.
 
+use std::pin::pin;
 use std::sync::LazyLock;
+use std::time::Duration;
 
-use trimtab_chaos::nemesis::{Disruption, Layout, Order, Testbed};
+use trimtab_chaos::nemesis::{Ailment, Disruption, Layout, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
-use trimtab_coordinator::Leader;
+use trimtab_coordinator::{DesiredState, Leader};
 
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
 const SETTINGS: [&str; 2] = ["eval.every=0", "save.keep_every=0"];
@@ -52,6 +54,30 @@ fn a_job_that_is_submitted_with_other_settings_first_saves_its_finished_steps() 
             // As with a pause, those are the step in progress and one that begins during the save.
             assert!(steps_repeated_for(cluster, |it| submit_again(it, setting)) <= 2, "{setting}");
         }
+    });
+}
+
+/// Slow disks make the order last for many steps.
+#[test]
+fn no_step_begins_while_a_slow_order_is_stored_and_the_job_goes_on_if_its_client_hangs_up() {
+    run(|cluster| {
+        (0..3).for_each(|host| assert!(cluster.set_ailing(host, Ailment::SlowDisk { sync_ms: 500 }, true)));
+        assert!(steps_repeated_for(cluster, |it| submit_again(it, "priority=1")) <= 2);
+        let before = cluster.job("job").unwrap();
+        let pause_until_saved = move |leader: Leader| async move {
+            let id = "job".parse().unwrap();
+            let mut pause = pin!(leader.set_desired_state(&id, DesiredState::Pause));
+            assert!(futures::poll!(&mut pause).is_pending());
+            while leader.job(&id)?.saved_step == before.saved_step {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            Ok(())
+        };
+        assert!(cluster.ask(60_000, pause_until_saved).is_some());
+        cluster.wait(10_000);
+        let after = cluster.job("job").unwrap();
+        assert_eq!(after.generation, before.generation);
+        assert!(after.computing.unwrap().step > after.saved_step + 10);
     });
 }
 

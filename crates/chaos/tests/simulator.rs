@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use rayon::prelude::*;
 use tracing_subscriber::filter::Targets;
 use trimtab_chaos::history::Promise;
-use trimtab_chaos::nemesis::{Fault, Testbed};
+use trimtab_chaos::nemesis::{Fault, Late, Testbed};
 use trimtab_chaos::sim::{Outcome, Scenario, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 
@@ -236,6 +236,11 @@ fn the_first_regressions_pass_in_their_own_scenarios() {
 }
 
 fn assert_caught(bug: Bug, promise: Promise) {
+    assert_caught_in(Scenario::of, bug, promise);
+}
+
+fn assert_caught_in(scenario: fn(u64) -> Scenario, bug: Bug, promise: Promise) {
+    let run = |seed| SIMULATOR.run_scenario(seed, &scenario(seed), &Targets::new());
     // The clean runs must be made without the bug.
     LazyLock::force(&SIMULATOR);
     plant(Some(bug));
@@ -286,6 +291,20 @@ fn a_leader_that_trusts_an_old_lease_is_caught() {
     assert_caught(Bug::TrustsAnOldLease, Promise::NeverGoesBack);
 }
 
+fn with_late_writes(seed: u64) -> Scenario {
+    Scenario::of(seed).and_late_writes()
+}
+
+#[test]
+fn writes_that_outlive_their_leaders_change_no_step_whatever_else_fails() {
+    assert_all_pass(0..40u64, with_late_writes);
+}
+
+#[test]
+fn random_seeds_catch_a_commit_without_fencing() {
+    assert_caught_in(with_late_writes, Bug::NoFencing, Promise::NeverGoesBack);
+}
+
 /// L13. A host passes its tests just before the job's next save, and is lost again once it has rejoined.
 #[test]
 fn a_job_with_long_steps_takes_a_host_back_just_after_a_save() {
@@ -316,4 +335,14 @@ fn jobs_with_long_steps_save_twice_within_30_s() {
         1_208_381 => Scenario::with_dead_links(seed).with_gradient_log(seed),
         _ => Scenario::with_slow_parts(seed).with_gradient_log(seed),
     });
+}
+
+/// Even without faults, the 24 steps of this job take longer than a job is given to end.
+#[test]
+fn a_job_that_misses_a_limit_is_run_to_its_end_and_checked() {
+    let seed = 7_720_118;
+    let scenario = Scenario::of(seed).and_deliveries(seed).and_spot_hosts(seed);
+    let Outcome { late, violations, .. } = SIMULATOR.run_scenario(seed, &scenario, &Targets::new());
+    assert!(!late.is_empty());
+    assert_eq!(violations, Vec::from_iter(late.iter().map(Late::to_violation)));
 }

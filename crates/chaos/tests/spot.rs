@@ -70,6 +70,26 @@ fn shards(cluster: &Scripted<'_>, host: Node) -> Vec<String> {
     cluster.files(host).into_keys().filter(|name| name.ends_with(".shard")).collect()
 }
 
+fn preempt(cluster: &mut Scripted<'_>) {
+    cluster.submit("urgent", "ada", &["priority=9", "min_hosts=4"]);
+    await_hosts(cluster, 0);
+    // The step in progress is discarded, and one that begins during the save.
+    assert!(saved_step(cluster) + 2 >= cluster.newest_step_begun());
+}
+
+/// A job settles after five times as long as its first save took, so the last save may or may not be a regular one.
+#[test]
+fn a_preemption_that_waits_for_a_job_to_settle_discards_no_finished_step() {
+    on_a_job(4, 0, 100, |cluster| {
+        cluster.wait_until("a step is saved", |it| saved_step(it) > 0);
+        cluster.wait(5000);
+        preempt(cluster);
+        assert!(saved_step(cluster) > 100);
+        assert_eq!(cluster.job("job").unwrap().recovering, None);
+        cluster.verify("job");
+    });
+}
+
 #[test]
 fn each_planned_change_first_saves_the_steps_that_save_every_has_skipped() {
     let changes: [fn(&mut Scripted<'_>); 4] = [
@@ -77,8 +97,9 @@ fn each_planned_change_first_saves_the_steps_that_save_every_has_skipped() {
         |cluster| assert!(cluster.order(Order::Drain(3), 60_000)),
         |cluster| assert!(stop_with_notice(cluster, &[3]) < 5.0),
         |cluster| {
-            cluster.submit("urgent", "ada", &["priority=9", "min_hosts=4"]);
-            await_hosts(cluster, 0);
+            cluster.wait_until("it has settled", |it| saved_step(it) >= 600);
+            cluster.wait(5000);
+            preempt(cluster);
         },
     ];
     for change in changes {

@@ -10,7 +10,7 @@ use std::io;
 use std::path::Path;
 
 /// Raised whenever the last release could misread, or wrongly remove, something that a pool stores.
-pub const POOL_FORMAT: u32 = 1;
+pub const POOL_FORMAT: u32 = 2;
 const MARKER_PREFIX: &str = "_format-";
 
 /// A later release has written this part of a pool.

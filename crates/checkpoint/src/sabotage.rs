@@ -105,4 +105,6 @@ pub enum TamperSite {
     State,
     /// The same after the update, when it has been hashed and waits to be saved.
     Snapshot,
+    /// The experts that the fastest instructions have just chosen.
+    Choices,
 }

@@ -33,6 +33,8 @@ pub struct Claim {
     pub held: Vec<HostId>,
     /// How many hosts it has, or had under the last leader. Some of those may not be offered.
     pub hosts_had: usize,
+    /// How many hosts the pool has, with those that are away.
+    pub hosts_known: usize,
     /// Hosts that it cannot use.
     pub avoid: Vec<HostId>,
 }

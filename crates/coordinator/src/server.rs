@@ -63,7 +63,7 @@ async fn run(config: CoordinatorConfig, mut acceptor: Acceptor, role: watch::Sen
                 Ok(lease) => lease,
                 Err(later) => return later,
             },
-            never = callers.turn_away(&mut acceptor) => match never {},
+            never = callers.turn_away(&mut acceptor, &config.endpoint) => match never {},
             never = register::observe(&*config.store, &memory) => match never {},
         };
         role.send_replace(Role::Electing);
@@ -127,6 +127,7 @@ async fn lead(
         () = term.over.cancelled() => {}
         () = membership::admit(&term, acceptor) => {}
         never = reach::count_hosts(&term, reach) => match never {},
+        never = reach::call_hosts(&term, reach) => match never {},
         _ = upkeep::clear_lapses(&term) => {}
         _ = work => {}
     }

@@ -258,15 +258,19 @@ impl Dataset {
     }
 
     /// Whether preparing it again would change nothing. The digest does not cover all special tokens.
-    pub(crate) fn is_whole_copy_of(
-        &self,
-        digest: blake3::Hash,
-        special_tokens: &SpecialTokens,
-    ) -> Result<bool, DataError> {
-        match (self.digest == digest && self.special_tokens() == special_tokens).then(|| self.verify_all()) {
+    pub(crate) fn is_whole_copy_of(&self, new: &Manifest) -> Result<bool, DataError> {
+        let is_same = self.digest == new.digest()
+            && *self.special_tokens() == new.special_tokens
+            && self.named_tokens().zip(new.named_tokens.as_ref()).is_none_or(|(old, new)| old == new);
+        match is_same.then(|| self.verify_all()) {
             Some(Err(error @ DataError::Unreachable { .. })) => Err(error),
             verified => Ok(verified.is_some_and(|it| it.is_ok())),
         }
+    }
+
+    /// Whether `new`, which describes the same tokens, names some that an earlier release did not record here.
+    pub(crate) fn lacks_names_of(&self, new: &Manifest) -> bool {
+        self.named_tokens().is_none() && new.named_tokens.as_ref().is_some_and(|it| !it.is_empty())
     }
 
     /// Reads the whole data set, and checks it against the digest. On S3 this reads the server's copy.

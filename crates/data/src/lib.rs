@@ -9,6 +9,7 @@ mod batches;
 mod config;
 mod dataset;
 mod decoding;
+mod doubts;
 mod encoding;
 mod error;
 mod heldout;

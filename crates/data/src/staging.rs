@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -88,6 +88,22 @@ impl StagedFolder {
             moved.inspect_err(|_| take_back(self.path(), &self.out))
         };
         publish().map_err(DataError::io(&self.out))
+    }
+
+    /// Puts one file in place of the one that is there, with the same permissions, and drops the others.
+    pub(crate) fn replace_only(self, name: &str) -> Result<(), DataError> {
+        let (from, to) = (self.path().join(name), self.out.join(name));
+        let replace = || {
+            let old = to.metadata()?;
+            fs::set_permissions(&from, old.permissions())?;
+            // The pool may read it as its owner or through its group. Only root can keep the owner.
+            let _ = chown(&from, Some(old.uid()), Some(old.gid()))
+                .or_else(|_| chown(&from, None, Some(old.gid())));
+            File::open(&from)?.sync_all()?;
+            fs::rename(&from, &to)?;
+            File::open(&self.out)?.sync_all()
+        };
+        replace().map_err(DataError::io(&to))
     }
 
     fn is_occupied(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! - An interrupted writer leaves nothing that opens.
 //! - An existing data set is never replaced, because jobs may be reading it. Writing the same one
-//!   again succeeds, so set-up scripts can be rerun.
+//!   again succeeds, so set-up scripts can be rerun, and records the names of tokens that an earlier release left out.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -154,14 +154,16 @@ impl DatasetWriter {
         check_names(self.manifest.sources.iter().map(|source| source.name.as_str()))?;
         self.manifest.sources.sort_by(|a, b| a.name.cmp(&b.name));
         self.manifest.format = self.manifest.oldest_format();
-        if self.out.join(MANIFEST_FILE).exists() {
-            let same = |old: &Dataset| {
-                old.is_whole_copy_of(self.manifest.digest(), &self.manifest.special_tokens).unwrap_or(false)
-            };
-            return Dataset::open(&self.out).ok().filter(same).ok_or_else(|| holds_another(&self.out));
-        }
         write(&self.staging.path().join(MANIFEST_FILE), self.manifest.to_json().as_bytes())?;
-        self.staging.finish(MANIFEST_FILE)?;
+        if self.out.join(MANIFEST_FILE).exists() {
+            let same = |old: &Dataset| old.is_whole_copy_of(&self.manifest).unwrap_or(false);
+            let old = Dataset::open(&self.out).ok().filter(same).ok_or_else(|| holds_another(&self.out))?;
+            if old.lacks_names_of(&self.manifest) {
+                self.staging.replace_only(MANIFEST_FILE)?;
+            }
+        } else {
+            self.staging.finish(MANIFEST_FILE)?;
+        }
         Dataset::open(&self.out)
     }
 }

@@ -1,6 +1,7 @@
 //! Conversations give the same tokens from any format, and whether they come first or are added with `--from`.
 
 use std::fs::{self, File};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -136,6 +137,20 @@ fn parquets_json_type_is_json_at_any_depth() {
 }
 
 #[test]
+fn a_value_from_parquet_that_has_no_spelling_is_refused_only_if_it_is_rendered() {
+    let folder = Folder::new();
+    let plain = folder.bytes_of(folder.lines(json!({"role": "assistant", "content": "!"}))).unwrap();
+    let with_member = |name: &str| {
+        let (table, member) =
+            (folder.write("chat.parquet", ""), format!("optional binary {name} (DECIMAL(2,1));"));
+        write_parquet(&table, &message_with(&member), &[ROLES, CONTENTS, (&["\x0f"], [1, 2])]);
+        folder.bytes_of(table)
+    };
+    assert!(with_member("score").unwrap() == plain);
+    assert!(with_member("arguments").unwrap_err().to_string().contains("row 1 has a time or a decimal"));
+}
+
+#[test]
 fn an_answer_whose_role_would_leave_it_without_a_loss_is_refused() {
     let folder = Folder::new();
     let with_role = |role| folder.bytes_of(folder.lines(json!({"role": role, "content": "!"})));
@@ -143,6 +158,72 @@ fn an_answer_whose_role_would_leave_it_without_a_loss_is_refused() {
         let refusal = with_role(role).unwrap_err().to_string();
         assert!(refusal.contains(&format!("line 1 has a message with the role {role:?}")), "{refusal}");
     }
+}
+
+#[test]
+fn a_call_or_an_answer_under_another_role_is_refused_beside_an_assistant_too() {
+    let folder = Folder::new();
+    let with_role = |role| {
+        let messages = ["user", role, "assistant"].map(|role| json!({"role": role, "content": "!"}));
+        folder.bytes_of(
+            folder.write("chat.jsonl", format!("{}\n", json!({ "messages": messages })).repeat(ROWS)),
+        )
+    };
+    for role in ["function_call", "tool_calls", "Tool-Use", "agent", "assistant_1"] {
+        assert!(with_role(role).unwrap_err().to_string().contains(&format!("the role {role:?}")));
+    }
+    for role in ["observation", "function_call_output", "function_response", "tool", "context"] {
+        with_role(role).unwrap();
+    }
+}
+
+#[test]
+fn the_traces_of_mistakes_are_found_only_in_what_an_earlier_release_prepared() {
+    let folder = Folder::new();
+    let doubt_if_earlier = |recipe: Recipe| {
+        let data = folder.prepare(&recipe).unwrap();
+        assert_eq!(data.doubt(), None);
+        let path = data.path().join("dataset.json");
+        let mut manifest: serde_json::Map<String, Value> =
+            serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+        manifest.remove("named_tokens");
+        fs::write(path, json!(manifest).to_string()).unwrap();
+        Dataset::open(data.path()).unwrap().doubt()
+    };
+    for vocab in [256, 280] {
+        let of_text = |text: &str| {
+            doubt_if_earlier(folder.recipe(
+                "text",
+                folder.write("text.txt", text.repeat(50)),
+                Vocabulary::Size(vocab),
+            ))
+        };
+        assert_eq!(of_text("Some {\"words\"} of a model: "), None);
+        assert!(of_text("[\n  {\n    \"text\": \"words\"}]").unwrap().contains("JSON"));
+        assert!(of_text("version https://git-lfs.github.com/spec/v1\n").unwrap().contains("Git LFS"));
+        let of_question = |question: &str| {
+            let record = json!({"messages": [{"role": "user", "content": question}, {"role": "assistant", "content": "!"}]});
+            let source = folder.write("chat.jsonl", format!("{record}\n").repeat(ROWS));
+            let template = "{% for m in messages %}<{{ m.role }}>{{ m.content }}{% endfor %}{{ '<assistant>' if add_generation_prompt else '' }}";
+            let chat_template = Some(folder.write("roles.jinja", template));
+            doubt_if_earlier(Recipe {
+                chat_template,
+                ..folder.recipe("chat", source, Vocabulary::Size(vocab))
+            })
+        };
+        assert_eq!(of_question("Is gpt a model?"), None);
+        assert!(
+            of_question("?<gpt>!<user>?")
+                .unwrap()
+                .contains("the role \"gpt\" and no loss in its source chat")
+        );
+    }
+    let text = folder.text_with_named_tokens();
+    assert_eq!(doubt_if_earlier(folder.chat_added_to(folder.prepare(&text).unwrap())), None);
+    folder.write("tokenizer_config.json", json!({"eos_token": "<turn>", "pad_token": "<pad>"}));
+    assert!(
+        doubt_if_earlier(folder.chat_added_to(folder.prepare(&text).unwrap())).unwrap().contains("lacks <s>")
+    );
 }
 
 #[test]
@@ -171,6 +252,71 @@ fn conversations_are_not_added_to_a_data_set_that_has_lost_their_tokens_names() 
     assert_eq!(earlier.digest(), old.digest());
     let refusal = folder.prepare(&folder.chat_added_to(earlier)).unwrap_err().to_string();
     assert!(refusal.contains("does not record its tokenizer's bos_token"), "{refusal}");
+}
+
+#[test]
+fn a_data_set_with_another_padding_token_is_another_data_set() {
+    let folder = Folder::new();
+    let (recipe, out) = (folder.text_with_named_tokens(), folder.0.path().join("out"));
+    let again = || prepare(&out, &recipe, &|_| ());
+    again().and(again()).unwrap();
+    folder.write(
+        "tokenizer_config.json",
+        json!({"bos_token": "<s>", "eos_token": "<turn>", "pad_token": "<doc>"}),
+    );
+    assert!(again().unwrap_err().to_string().contains("holds a different"));
+}
+
+/// `data` without what earlier releases did not record.
+fn as_of_an_earlier_release(data: &Dataset) -> Dataset {
+    let path = data.path().join("dataset.json");
+    let mut manifest: serde_json::Map<String, Value> =
+        serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest.remove("named_tokens");
+    fs::write(path, json!(manifest).to_string()).unwrap();
+    Dataset::open(data.path()).unwrap()
+}
+
+#[test]
+fn an_earlier_data_set_that_is_prepared_again_gets_its_padding_token() {
+    let folder = Folder::new();
+    let recipe = folder.text_with_named_tokens();
+    let earlier = as_of_an_earlier_release(&folder.prepare(&recipe).unwrap());
+    assert_eq!(earlier.tokenizer_config().unwrap()["pad_token"], Value::Null);
+    let manifest = earlier.path().join("dataset.json");
+    fs::set_permissions(&manifest, PermissionsExt::from_mode(0o640)).unwrap();
+    // This needs root.
+    let _ = chown(&manifest, Some(1), Some(1));
+    let access = || manifest.metadata().map(|it| (it.uid(), it.gid(), it.mode())).unwrap();
+    let before = access();
+    let again = prepare(earlier.path(), &recipe, &|_| ()).unwrap();
+    assert_eq!(access(), before);
+    for data in [again, Dataset::open(earlier.path()).unwrap()] {
+        assert_eq!(data.tokenizer_config().unwrap()["pad_token"], "<pad>");
+        assert_eq!(data.digest(), earlier.digest());
+    }
+}
+
+#[test]
+fn a_word_is_taken_for_a_role_only_if_it_is_written_as_the_template_writes_roles() {
+    let folder = Folder::new();
+    let doubt = |template: &str, question: &str| {
+        let record = json!({"messages": [{"role": "user", "content": question}, {"role": "assistant", "content": "!"}]});
+        let source = folder.write("chat.jsonl", format!("{record}\n").repeat(ROWS));
+        let chat_template = Some(folder.write("roles.jinja", template));
+        let recipe = Recipe { chat_template, ..folder.recipe("chat", source, Vocabulary::Size(256)) };
+        as_of_an_earlier_release(&folder.prepare(&recipe).unwrap()).doubt()
+    };
+    let words = "|model|size| <b>model: <i>model</i> A model. You are an assistant.";
+    for opening in ["<|ROLE|>", "<|im_start|>ROLE:", "<|start_header_id|>ROLE<|end_header_id|>"] {
+        let [any, answer, other] = ["{{ m.role }}", "assistant", "gpt"].map(|it| opening.replace("ROLE", it));
+        let template = format!(
+            "{{% for m in messages %}}{any}{{{{ m.content }}}}{{% endfor %}}{{% if add_generation_prompt %}}{answer}{{% endif %}}"
+        );
+        assert_eq!(doubt(&template, words), None, "{opening}");
+        assert!(doubt(&template, &format!("{words}{other}!")).unwrap().contains("gpt"), "{opening}");
+    }
+    assert_eq!(doubt("{% for m in messages %}{{ m.content }};{% endfor %}", words), None);
 }
 
 #[test]
@@ -218,7 +364,7 @@ fn the_only_special_token_of_an_earlier_data_set_may_also_have_been_its_bos_toke
 
 #[test]
 fn a_time_in_a_conversation_from_parquet_is_refused() {
-    let (folder, message) = (Folder::new(), message_with("required int64 day (TIMESTAMP_MILLIS);"));
+    let (folder, message) = (Folder::new(), message_with("required int64 arguments (TIMESTAMP_MILLIS);"));
     let schema =
         format!("message m {{ required group messages (LIST) {{ repeated group list {{ {message} }} }} }}");
     let (path, schema) = (folder.write("chat.parquet", ""), Arc::new(parse_message_type(&schema).unwrap()));
@@ -236,5 +382,21 @@ fn a_time_in_a_conversation_from_parquet_is_refused() {
     group.close().unwrap();
     writer.close().unwrap();
     let refusal = folder.bytes_of(path).unwrap_err().to_string();
-    assert!(refusal.contains(r#"under "day""#), "{refusal}");
+    assert!(refusal.contains(r#"under "arguments""#), "{refusal}");
+}
+
+/// `1e2aad9c` made these very tokens of one part and its unfinished copy in `_temporary`.
+#[test]
+#[should_panic(expected = "there is no warning")]
+fn a_job_warns_of_rows_that_an_earlier_release_took_from_a_working_folder() {
+    let folder = Folder::new();
+    let part = String::from_iter((0..50).map(|it| format!("{}\n", json!({"text": format!("Row {it}")}))));
+    let source = folder.write("parts.jsonl", part.repeat(2));
+    let data = folder.prepare(&folder.recipe("text", source, Vocabulary::Size(256))).unwrap();
+    let path = data.path().join("dataset.json");
+    let mut manifest: serde_json::Map<String, Value> =
+        serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest.remove("named_tokens");
+    fs::write(path, json!(manifest).to_string()).unwrap();
+    assert!(Dataset::open(data.path()).unwrap().doubt().is_some(), "there is no warning");
 }

@@ -85,6 +85,7 @@ fn records_in_any_format_give_their_field_whether_it_is_named_or_not() {
     let long = [b"\x28\xb5\x2f\xfd\0\xa8", &block.to_le_bytes()[..3], lines().as_bytes()].concat();
     for (name, bytes) in [
         ("corpus.json", lines().into_bytes()),
+        ("corpus.jsonl-00000-of-00001", lines().into_bytes()),
         ("array.json", array.to_string().into()),
         ("INDENTED.JSON", format!("\u{feff}{array:#}\r\n").replace("\"text\": 1", "\"text\": NaN").into()),
         ("a.csv", table(",", "\r\n").into()),
@@ -274,7 +275,68 @@ fn a_table_of_pandas_beside_a_script_is_refused() {
     let table = json!({"text": {"0": text()}}).to_string();
     let beside = |code: String| prepared(&[("a.json", table.as_bytes()), ("b.py", code.as_bytes())], None);
     assert!(beside("pass\n".into()).unwrap_err().contains("has no text"));
-    beside("pass\n".repeat(100)).unwrap();
+    assert!(beside("pass\n".repeat(100)).unwrap_err().contains("has no text"));
+    beside("pass\n".repeat(table.len())).unwrap();
+}
+
+#[test]
+fn an_object_is_a_table_by_its_shape_whatever_lies_beside_it() {
+    let text = text();
+    let tables = [
+        json!({"text": {"a": text, "b": text}}),
+        json!({"body": {"0": text, "1": text}, "id": {"0": 4, "1": 5}}),
+        json!({"body": {"a": text, "b": text}, "score": {"a": "NAN", "b": 5}}),
+        json!({"body": {"a": text, "b": text}}),
+        json!({"0": {"body": text}, "1": {"body": text}}),
+        json!({"a": {"text": text}, "b": {"text": text}}),
+        json!({"columns": ["body"], "data": [[text], [text]]}),
+        json!({"body": [text, text], "id": [4, 5]}),
+        json!({"version": 2, "data": [{"body": text}, {"body": text}]}),
+        json!({"version": 2, "rows": [{"text": text}, {"text": text}]}),
+    ];
+    let beside_others = |object: &serde_json::Value| {
+        let object = object.to_string().replace("\"NAN\"", "NaN").into_bytes();
+        prepared(&[("a.json", &object), ("b.json", &object), ("c.js", b"run()"), ("d.png", &[0; 99])], None)
+    };
+    for table in &tables {
+        assert!(beside_others(table).unwrap_err().contains("has no text"));
+    }
+    beside_others(&json!({"name": "a", "packages": {"b": {"integrity": text.repeat(40)}}})).unwrap();
+}
+
+#[test]
+fn many_small_objects_are_documents_unless_only_a_table_has_their_shape() {
+    let text = text();
+    let copies = |object: &serde_json::Value, count: usize| {
+        let (object, names) = (object.to_string(), Vec::from_iter((0..count).map(|it| format!("{it}.json"))));
+        let files = Vec::from_iter(names.iter().map(|name| (name.as_str(), object.as_bytes())));
+        prepared(&files, None).map(|(tokens, _)| assert!(tokens == format!("{object}\n").repeat(count)))
+    };
+    for document in [
+        json!({"title": text, "data": [{"x": 1}, {"x": 2}]}),
+        json!({"title": text, "comments": [{"text": "Yes"}, {"text": "No"}]}),
+        json!({"locale": "fr", "messages": {"open": text, "close": "Fermer"}}),
+    ] {
+        copies(&document, 2).and(copies(&document, 40)).unwrap();
+    }
+    for either in [
+        json!({"title": "Sales", "data": [{"note": text}, {"note": text}]}),
+        json!({"en": {"title": "A", "body": text}, "fr": {"title": "B", "body": text}}),
+        json!({"id": 1, "text": {"en": text, "fr": text}}),
+    ] {
+        copies(&either, 3).unwrap_err();
+        copies(&either, 40).unwrap();
+    }
+    for shard in [
+        json!({"body": {"0": text, "1": text}, "id": {"0": 4, "1": 5}}),
+        json!({"text": {"a": text, "b": text}}),
+        json!({"a": {"text": text}, "b": {"text": text}}),
+        json!({"columns": ["body"], "data": [[text], [text]]}),
+        json!({"schema": {}, "data": [{"body": text}, {"body": text}]}),
+        json!({"version": 2, "rows": [{"text": text}, {"text": text}]}),
+    ] {
+        assert!(copies(&shard, 40).unwrap_err().contains("has no text"));
+    }
 }
 
 #[test]
@@ -294,4 +356,58 @@ fn a_pointer_of_git_lfs_is_refused_whatever_it_stands_for() {
             prepared(&[("a.txt", text().as_bytes()), (name, pointer.as_bytes())], None).unwrap_err();
         assert!(refusal.contains(name) && refusal.contains("git lfs pull"), "{refusal}");
     }
+}
+
+#[test]
+fn an_index_of_lines_does_not_make_a_stray_array_the_corpus() {
+    let (lines, labels) = (lines(), npy(&[7; 100]));
+    let clean = prepared(&[("docs.jsonl", lines.as_bytes())], None).unwrap();
+    let files: Files =
+        &[("docs.jsonl", lines.as_bytes()), ("docs.jsonl.idx", &[0; 480]), ("labels.npy", &labels)];
+    assert_eq!(prepared(files, None).unwrap().0, clean.0);
+}
+
+#[test]
+fn a_sample_of_conversations_does_not_take_the_place_of_a_corpus_of_text() {
+    let (text, sample) = (text(), json!({"messages": [{"role": "user", "content": "Hello"}]}).to_string());
+    let refusal =
+        prepared(&[("book.txt", text.as_bytes()), ("sample.jsonl", sample.as_bytes())], None).unwrap_err();
+    assert!(
+        refusal.contains("sample.jsonl") && refusal.contains("most of its source is plain text"),
+        "{refusal}"
+    );
+}
+
+fn five_files_of(object: &serde_json::Value) -> Result<(String, Vec<String>), String> {
+    let object = object.to_string();
+    prepared(&["a.json", "b.json", "c.json", "d.json", "e.json"].map(|it| (it, object.as_bytes())), None)
+}
+
+#[test]
+fn many_tables_of_one_row_are_refused() {
+    let text = text();
+    for table in [
+        json!({"text": {"7": text}, "id": {"7": 1}}),
+        json!({"body": {"0": text}}),
+        json!({"messages": {"0": [{"role": "user", "content": text}]}}),
+        json!({"7": {"body": text, "id": 1}}),
+        json!({"columns": ["text"], "index": [0], "data": [[text]]}),
+        json!({"schema": {"pandas_version": "1.4.0"}, "data": [{"text": text}]}),
+    ] {
+        assert!(five_files_of(&table).is_err_and(|it| it.contains("has no text")), "{table}");
+    }
+    for document in [
+        json!({"title": text, "sales": {"2020": "few"}}),
+        json!({"570": {"name": text, "prices": {"EUR": 1}}}),
+        json!({"schema": "v1", "data": [{"body": text}]}),
+    ] {
+        five_files_of(&document).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "the tables were read as text")]
+fn many_small_tables_with_named_rows_and_no_text_column_are_refused() {
+    let table = json!({"title": {"a": "A", "b": "B"}, "body": {"a": text(), "b": text()}});
+    assert!(five_files_of(&table).is_err(), "the tables were read as text");
 }

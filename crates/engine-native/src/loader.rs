@@ -11,6 +11,7 @@ use trimtab_model::{Adapter, Directions, Layout, Parameters};
 use trimtab_numerics::{Checksum, Matrix, Products, Right, SPAN, ViewMut, WrongProduct, tiles, with_room};
 
 use crate::model::Model;
+use crate::waiting::Checksummed;
 
 /// The rows and columns of a matrix that are read, and then packed for both directions while they are in the cache.
 const BLOCK: [usize; 2] = [SPAN, 8 * SPAN];
@@ -127,21 +128,13 @@ impl<'a> Loader<'a> {
 }
 
 /// A part of a stage whose matrices can be arranged at each use.
-pub(crate) trait Part: Sized {
+pub(crate) trait Part: Checksummed + Sized {
     /// Which one, if the model has several.
     type Index: Copy;
 
     fn stage(model: &Model, index: Self::Index) -> usize;
 
     fn load(loader: Loader, index: Self::Index) -> Self;
-
-    fn add_to(&self, checksum: &mut Checksum);
-
-    fn checksum(&self) -> u64 {
-        let mut checksum = Checksum::default();
-        self.add_to(&mut checksum);
-        checksum.finish()
-    }
 }
 
 /// A part that is kept arranged for some directions, and is arranged for others at each use.

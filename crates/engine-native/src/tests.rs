@@ -580,7 +580,7 @@ fn compare_calls_to_an_expert(job: NativeJob) {
         for run in trimtab_numerics::tiles(150, together) {
             let keys = Vec::from_iter(run.clone().step_by(rows).map(|row| (row as u64) << 56));
             let mut gradients = Vec::from_iter(keys.iter().map(|&key| UnitGradient::new(&sums, key)));
-            let units = &ExpertUnits { keys, rows, kept: keeps.then(Default::default) };
+            let units = &ExpertUnits { step: 0, keys, rows, kept: keeps.then(Default::default) };
             let at = run.start * hidden..run.end * hidden;
             engine
                 .expert_forward(&*expert, units, &forward_inputs[at.clone()], &mut vec![0.0; at.len()])

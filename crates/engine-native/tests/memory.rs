@@ -61,6 +61,7 @@ fn a_token_chunk_and_a_thread_hold_what_the_planner_expects() {
     let plain = ModelConfig { layers: 3, hidden: 512, heads: 4, seq_len: 2048, ..ModelConfig::default() };
     for model in [
         ModelConfig { family: Some(Family::Olmoe), qk_norm: true, seq_len: 4096, ..plain.clone() },
+        ModelConfig { hidden: 64, heads: 2, expert_width: 16, seq_len: 8192, ..plain.clone() },
         ModelConfig { kv_heads: Some(1), shared_experts: 3, ..plain.clone() },
         ModelConfig {
             family: Some(Family::DeepseekV3),

@@ -272,7 +272,7 @@ impl Engine for TorchEngine {
         let (unit, rows) = (units.keys[0], inputs_rd.len() / self.0.description.hidden);
         let keeps = unit != EVALUATION_UNIT && !self.0.recomputes.load(Relaxed);
         let kept = if keeps { self.0.job.probed().kept_values_per_row() } else { 0 };
-        let request = Request::ExpertForward(weights.chunk(unit, rows, kept));
+        let request = Request::ExpertForward(weights.chunk(units.step, unit, rows, kept));
         lease.call(Call { request, inputs: &[inputs_rd], expected: Stop::Done, gradient: None })?;
         let mut values = vec![0.0; rows * kept];
         lease.read(&mut [outputs_rd, &mut values]);
@@ -293,7 +293,7 @@ impl Engine for TorchEngine {
         let (unit, gradient) = (units.keys[0], &mut gradients[0]);
         let (rows, kept) = (gates_r.len(), weights.kept.take(unit, inputs_rd));
         lease.call(Call {
-            request: Request::ExpertBackward(weights.chunk(unit, rows, kept.len() / rows.max(1))),
+            request: Request::ExpertBackward(weights.chunk(units.step, unit, rows, kept.len() / rows.max(1))),
             inputs: &[d_rows_rd, gates_r, inputs_rd, &kept],
             expected: Stop::Done,
             gradient: Some((gradient, &mut Runs::new(weights.len))),

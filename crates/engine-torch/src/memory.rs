@@ -120,8 +120,8 @@ impl SharedWeights {
         (weights as &dyn std::any::Any).downcast_ref().expect("this engine has loaded them")
     }
 
-    pub fn chunk(&self, unit: u64, rows: usize, kept: usize) -> ExpertChunk {
-        ExpertChunk { layer: self.layer, expert: self.expert, weights: self.offset, unit, rows, kept }
+    pub fn chunk(&self, step: u64, unit: u64, rows: usize, kept: usize) -> ExpertChunk {
+        ExpertChunk { layer: self.layer, expert: self.expert, weights: self.offset, step, unit, rows, kept }
     }
 }
 

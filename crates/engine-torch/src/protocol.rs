@@ -90,6 +90,7 @@ pub struct ExpertChunk {
     pub layer: usize,
     pub expert: usize,
     pub weights: usize,
+    pub step: u64,
     pub unit: u64,
     pub rows: usize,
     /// How many values of each row are [kept](crate::kept).

@@ -194,15 +194,37 @@ fn hoarding_ends_with_the_limit_that_was_passed() {
 }
 
 #[test]
-#[should_panic(expected = "it held twice its limit")]
 fn shared_pages_that_are_no_longer_mapped_count_toward_the_limit() {
     let source = "import mmap, time
 pieces = [mmap.mmap(-1, 16 << 20) for _ in range(32)]
 for piece in pieces:
     piece.write(b'x' * len(piece))
     piece.madvise(mmap.MADV_DONTNEED)
-time.sleep(2)
-assert all(piece[-1:] == b'x' for piece in pieces)";
+time.sleep(999)";
+    let ending = run(true, source);
+    assert!(matches!(&ending.cause, Cause::OverLimit(what) if what.contains("memory limit")), "{ending}");
+    let within = "import mmap, os, time
+kept = mmap.mmap(-1, 160 << 20)
+for _ in range(160): kept.write(b'x' * (1 << 20))
+os.fork(), kept[::4096], time.sleep(2)";
+    assert_eq!(run(true, within).cause, Cause::Exited(0), "those that are mapped count once");
+}
+
+#[test]
+#[should_panic(expected = "it held twice its limit")]
+fn the_buffers_of_sockets_count_toward_the_limit() {
+    let source = "import os, socket, time
+(ready, is_ready), (ended, end) = os.pipe(), os.pipe()
+for _ in range(16):
+    if os.fork() == 0:
+        os.close(end)
+        pairs, sent = [], 0
+        while sent < 32 << 20:
+            pairs.append(socket.socketpair())
+            sent += pairs[-1][0].send(bytes(1 << 18), socket.MSG_DONTWAIT)
+        os.write(is_ready, b'!'), os.read(ended, 1), os._exit(0)
+for _ in range(16): os.read(ready, 1)
+time.sleep(2)";
     assert_ne!(run(true, source).cause, Cause::Exited(0), "it held twice its limit");
 }
 

@@ -2,6 +2,8 @@
 //!
 //! Invariant: records wait in memory until the next saved step, and their place in the log is fixed from the start.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, FileClient, FileId, Peer};
@@ -14,6 +16,32 @@ use trimtab_protocol::Assignment;
 const ASSIGNMENTS_PER_INLINE_BYTE: u64 = 256;
 /// About three records.
 const INLINE_BYTES_MIN: u64 = 16;
+/// Waiting records may take this part of the memory that the plan leaves over, since saving copies them.
+const SPARE_MEMORY_SHARE: f64 = 0.125;
+/// Every host has room for so many.
+const WAITING_BYTES_MIN: u64 = 1 << 20;
+
+/// What rank 0 knows of the records that wait in the hosts' memory.
+#[derive(Default)]
+pub(super) struct WaitingDrops {
+    bytes_by_rank: BTreeMap<u32, u64>,
+}
+
+impl WaitingDrops {
+    pub fn add(&mut self, part: &Part) {
+        *self.bytes_by_rank.entry(part.rank).or_default() += part.range.end - part.range.start;
+    }
+
+    /// Whether some host has so many that the step must be saved, whatever `save.every` says.
+    pub fn fill_a_host(&self, Assignment { role, .. }: &Assignment) -> bool {
+        let (hosts, plan) = (&role.placement.hosts, &role.placement.parallelism);
+        let planned_bytes = role.job.spec.unsaved_drop_bytes(hosts.len()).max(WAITING_BYTES_MIN);
+        self.bytes_by_rank.iter().any(|(&rank, &bytes)| {
+            let spare_bytes = hosts[rank as usize].memory_bytes.saturating_sub(plan.memory_bytes);
+            bytes > planned_bytes + (spare_bytes as f64 * SPARE_MEMORY_SHARE) as u64
+        })
+    }
+}
 
 /// What a saved step changes in one rank's log.
 #[derive(Default, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
-use trimtab_checkpoint::files::{FileError, Source};
+use trimtab_checkpoint::files::{FileClient, FileError, Source};
 use trimtab_checkpoint::sabotage::{Bug, Tamper, planted};
 use trimtab_checkpoint::saved::HashedChunk;
 use trimtab_engine_native::NativeEngine;
@@ -269,7 +269,8 @@ async fn load_saved_step(
     let still_owned = sources.iter().filter_map(|source| in_memory.remove_entry(&source.index));
     still_owned.for_each(|(index, chunk)| resident.insert(index, chunk));
     drop(in_memory);
-    load(host, job, sources, &resident).await?;
+    let files = host.files.loading(sources.iter().filter(|source| resident.get(source.index).is_none()));
+    load(host, files, job, sources, &resident).await?;
     tracing::debug!(step, chunks = sources.len(), "loaded the saved step");
     if Instant::now() < awaits_repair_until {
         let _ = timeout_at(awaits_repair_until, leader.is_repaired.wait_for(|it| *it)).await;
@@ -287,11 +288,12 @@ async fn load_saved_step(
 /// meanwhile, the next one finds them there.
 pub(super) async fn load(
     host: &Host,
+    files: FileClient,
     job: &Arc<Job>,
     sources: &[Source],
     resident: &Resident,
 ) -> Result<(), Fault> {
-    let reader = &ChunkReader::new(host.files.clone(), host.config.machine.platform, job.clone());
+    let reader = &ChunkReader::new(files, host.config.machine.platform, job.clone());
     let mut reads = Vec::new();
     for source in sources {
         reads.push(async move {

@@ -6,7 +6,7 @@
 //! - It works for at most one generation. If it loses its leader it goes on, until the next one stops or adopts that.
 //! - It serves its files whether or not there is a leader.
 //! - After a notice it goes on as before, until the leader lets it leave, or the time is up. Without a leader it
-//!   stays only for a generation that the next could adopt.
+//!   waits for the next one, unless it has neither work nor any job's file.
 //! - A job loads, trains and saves in [`job_process`], which the host can kill. Only bounded replays of logs run here.
 
 mod checkup;
@@ -45,7 +45,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout},
 };
-use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient};
+use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender};
@@ -135,21 +135,19 @@ pub async fn serve_until_notice(
                     running: last_work.running().cloned(),
                 }
             };
-            // Another server may be there, until the first calls have shown otherwise.
-            let reached_at = &Mutex::new((servers.len() > 1).then_some(lost_at));
             let (endpoint, hello, last_leader) = (&endpoint, &hello, deposed.take());
             let calls = servers.iter().enumerate().map(|(index, server)| {
                 Box::pin(async move {
                     if last_leader == Some(index) {
                         sleep(REDIAL_DEPOSED_AFTER).await;
                     }
-                    connect_until_accepted(endpoint, server, hello, reached_at).await
+                    connect_until_accepted(endpoint, server, hello).await
                 })
             });
             let ((sender, receiver), leader, _) = tokio::select! {
                 biased;
                 accepted = select_all(calls) => accepted,
-                () = work_without_leader(&mut supervisor, last_work, reached_at, exits_at.clone()) => return,
+                () = work_without_leader(&mut supervisor, last_work, &blob_store, exits_at.clone()) => return,
             };
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             let (roll_call, hello) = (
@@ -162,7 +160,7 @@ pub async fn serve_until_notice(
             let free_bytes = || starter.free_memory_bytes();
             tokio::select! {
                 biased;
-                () = send_with_pulses(sender, outbox, info.heartbeat_timeout, &disk_meter, free_bytes, exits_at.clone()) => {}
+                () = send_with_pulses(sender, outbox, info.heartbeat_timeout, (&disk_meter, endpoint), free_bytes, exits_at.clone()) => {}
                 may_leave = follow_orders(&mut supervisor, Orders::new(receiver, rosters.clone()), reports, last_work, &roll_call) => if may_leave { return },
                 _ = async { select_all(calls).await }, if servers.len() > 1 => deposed = Some(leader),
             }
@@ -171,26 +169,27 @@ pub async fn serve_until_notice(
             tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
         }
     };
+    let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
+    let notice = exits_at.clone().inspect(|_| files.hold_nothing_back());
     tokio::select! {
         biased;
         () = follow => {}
-        () = exits_at.clone().then(sleep_until) => tracing::warn!("the notice has run out before all was handed over"),
-        () = accept(acceptor, &endpoint, &blob_store, &mesh_listener, &lender, &starter, &rosters) => {}
+        () = notice.then(sleep_until) => tracing::warn!("the notice has run out before all was handed over"),
+        () = accept(acceptor, &files, &blob_store, &mesh_listener, &lender, &starter, &rosters) => {}
         () = blob_store.scrub() => {}
     }
 }
 
 async fn accept(
     mut acceptor: Acceptor,
-    endpoint: &Endpoint,
+    files: &FileClient,
     blob_store: &BlobStore,
     mesh_listener: &MeshListener,
     lender: &Arc<recompute::Lender>,
     starter: &Starter,
     rosters: &Rosters,
 ) {
-    let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
-    let JobConfig { machine, info, .. } = &starter.config;
+    let JobConfig { machine, info, endpoint, .. } = &starter.config;
     let replay = Arc::new(replay_service::ReplayService::new(files.clone(), machine.platform, info.threads));
     let mut services = JoinSet::new();
     for number in 0.. {
@@ -232,15 +231,10 @@ async fn connect_until_accepted(
     endpoint: &Endpoint,
     server: &str,
     hello: impl Fn() -> Hello,
-    reached_at: &Mutex<Option<Instant>>,
 ) -> (Sender, Receiver) {
-    let greet = || {
-        *reached_at.lock() = Some(Instant::now());
-        hello()
-    };
     let (heartbeat_timeout, mut pause) = (hello().info.heartbeat_timeout, REDIAL_FIRST);
     loop {
-        match timeout(heartbeat_timeout, call(endpoint, server, &greet)).await {
+        match timeout(heartbeat_timeout, call(endpoint, server, &hello)).await {
             Ok(Ok(Ok(connection))) => return connection,
             Ok(Ok(Err(why))) => {
                 tracing::error!("{server} refuses this host: {why}");
@@ -292,32 +286,47 @@ async fn call(
     Ok(greeting.map(|()| (sender, receiver)))
 }
 
-/// Looks after the job's process while there is no leader. Returns if the host has a notice, and nothing to wait for.
+/// Looks after the job's process while there is no leader. Returns if the host has a notice, and is to wait no longer.
 async fn work_without_leader(
     supervisor: &mut Supervisor,
     last_work: &Mutex<LastWork>,
-    reached_at: &Mutex<Option<Instant>>,
+    blob_store: &BlobStore,
     notice: impl Future,
 ) {
-    let (lost_at, mut notice, mut has_notice) = (Instant::now(), std::pin::pin!(notice), false);
-    while !has_notice || last_work.lock().is_training() {
-        let patience = if has_notice { LEADER_AWAITED_WITH_NOTICE } else { LEADERLESS_WORK_MAX };
+    let lost_at = Instant::now();
+    let mut leaving = std::pin::pin!(async {
+        notice.await;
+        // Even a server that does not answer may be restarting, and only a leader knows which copies are the last.
+        let has_nothing_to_lose = async {
+            while last_work.lock().is_training() {
+                sleep(REDIAL_FIRST).await;
+            }
+            if may_have_files_of_jobs(blob_store).await {
+                std::future::pending().await
+            }
+        };
+        let _ = timeout(LEADER_AWAITED_WITH_NOTICE, has_nothing_to_lose).await;
+    });
+    loop {
         let is_running = last_work.lock().running().is_some();
         tokio::select! {
             biased;
-            _ = &mut notice, if !has_notice => has_notice = true,
-            () = sleep_until(lost_at + patience), if is_running => {
+            () = &mut leaving => return supervisor.stop(),
+            () = sleep_until(lost_at + LEADERLESS_WORK_MAX), if is_running => {
                 supervisor.stop();
                 last_work.lock().end();
             }
             (id, report) = supervisor.next_report() => { last_work.lock().note_report(&id, &report); }
         }
     }
-    // Its disk may have last copies, and a server that it reaches may be about to lead.
-    let may_get_a_leader = || reached_at.lock().is_some_and(|at| at.elapsed() < 2 * REDIAL_MAX);
-    while may_get_a_leader() && lost_at.elapsed() < LEADER_AWAITED_WITH_NOTICE {
-        sleep(REDIAL_FIRST).await;
-    }
+}
+
+async fn may_have_files_of_jobs(blob_store: &BlobStore) -> bool {
+    let has_one = blob_store.survey(|entries| {
+        let mut files = entries.iter().filter_map(|entry| FileId::parse(&entry.name));
+        files.any(|file| !matches!(file.kind, Kind::Register | Kind::JobList | Kind::Drain))
+    });
+    has_one.await.unwrap_or(true)
 }
 
 /// Passes the leader's orders to the job's process, and its reports back, until the connection ends or times out. Says whether

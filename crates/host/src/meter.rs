@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use trimtab_net::Sender;
+use trimtab_net::{Endpoint, Sender};
 use trimtab_protocol::vitals::{FromHost, Pulse, Usage};
 use trimtab_protocol::{BEATS_PER_TIMEOUT, GenerationId, Report};
 
@@ -107,7 +107,7 @@ pub(crate) async fn send_with_pulses(
     mut sender: Sender,
     mut reports: mpsc::Receiver<(GenerationId, Report)>,
     heartbeat_timeout: Duration,
-    disk: &Meter,
+    (disk, endpoint): (&Meter, &Endpoint),
     free_memory_bytes: impl Fn() -> u64,
     exits_at: impl Future<Output = Instant>,
 ) {
@@ -116,17 +116,18 @@ pub(crate) async fn send_with_pulses(
     disk.take();
     loop {
         let message = tokio::select! {
-            biased;
-            at = &mut exits_at => FromHost::Leaving(at - Instant::now()),
-            (elapsed, stopped) = ticker.tick() => {
-                let (sync, memory_bytes) = (disk.sync_time(), free_memory_bytes());
-                FromHost::Pulse(Pulse { elapsed, stopped, disk: disk.take(), sync, memory_bytes })
-            }
-            report = reports.recv() => match report {
-                Some((generation, report)) => FromHost::Report(generation, report),
-                None => return,
-            },
-        };
+                    biased;
+                    at = &mut exits_at => FromHost::Leaving(at - Instant::now()),
+                    (elapsed, stopped) = ticker.tick() => {
+                        let (sync, memory_bytes) = (disk.sync_time(), free_memory_bytes());
+        let traffic = endpoint.take_traffic();
+                        FromHost::Pulse(Pulse { elapsed, stopped, disk: disk.take(), sync, memory_bytes, traffic })
+                    }
+                    report = reports.recv() => match report {
+                        Some((generation, report)) => FromHost::Report(generation, report),
+                        None => return,
+                    },
+                };
         if sender.send(&message, Bytes::new()).await.is_err() {
             return;
         }

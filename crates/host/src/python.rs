@@ -17,6 +17,8 @@ pub struct PythonConfig {
     pub environments: BTreeMap<String, PathBuf>,
     /// Files and folders that a job must not see, even if they lie inside an environment.
     pub private_paths: Vec<PathBuf>,
+    /// Whether an administrator's code may run where no sandbox works.
+    pub allows_unconfined_code: bool,
 }
 
 impl PythonConfig {
@@ -37,6 +39,10 @@ impl PythonConfig {
         let environment = environment.hiding(self.private_paths.iter().cloned());
         match persist(|| Isolation::bubblewrap(&environment)) {
             Ok(isolation) => Ok((environment, isolation)),
+            Err(error) if is_trusted && !self.allows_unconfined_code => Err(format!(
+                "it has no sandbox ({error}); to run an administrator's code without one, restart it with \
+                 --allow-unconfined-code"
+            )),
             Err(error) if is_trusted => {
                 tracing::warn!("running an administrator's code without a sandbox: {error}");
                 Ok((environment, Isolation::None))

@@ -176,7 +176,7 @@ async fn compute_with(
         Mesh::join(endpoint, &host.mesh_listener, team.mesh_id, team.rank, addresses, info.mesh_options())
     });
     let loaded = trimtab_train::Resident::default();
-    load(host, job, sources, &loaded).await?;
+    load(host, host.files.clone(), job, sources, &loaded).await?;
     let chunks = loaded.take();
     let before = (*saved_step > 0).then(|| Checkpoint::unguarded(*saved_step, chunks));
     let communicator = |channel| mesh.as_ref().map_or_else(Communicator::solo, |it| it.communicator(channel));

@@ -24,8 +24,7 @@ pub(super) async fn report(
     host: &Host,
 ) -> Infallible {
     let assignment = reporter.assignment.wait().await;
-    let outside =
-        assignment.state_copysets.iter().flatten().filter(|peer| !assignment.members.contains(peer));
+    let outside = assignment.holders().into_iter().filter(|peer| !assignment.members.contains(peer));
     *host.outside_meters.lock() = outside.map(|peer| (peer.id.clone(), Default::default())).collect();
     _ = (host.disk_meter.take(), meter.calls.take(), meter.take_processor_time());
     let (mut ticker, mut round, mut last_sleep) = (Ticker::new(VITALS_EVERY), 0, None);
@@ -58,6 +57,7 @@ pub(super) async fn report(
                 .iter()
                 .map(|(id, it)| (id.clone(), it.take()))
                 .collect(),
+            traffic: host.config.endpoint.take_traffic(),
         };
         reporter.report(Report::Vitals(vitals)).await;
     }

@@ -32,6 +32,7 @@ impl JobSpec {
             let saved = earlier.and_then(|saved| saved.stop_tokens.clone());
             self.data.stop_tokens = Some(saved.map_or_else(|| data.stop_tokens(), Ok)?);
         }
+        self.data.doubt = earlier.map_or_else(|| data.doubt(), |saved| saved.doubt.clone());
         self.bind_eval_sets(data)?;
         self.bind_vocabulary(data)?;
         self.bind_end_of_text(data)
@@ -103,15 +104,29 @@ impl JobSpec {
     /// The `job_file` of a job's report. It may be submitted again, so it lacks what was found in the data.
     pub fn to_report(&self) -> String {
         let mut spec = self.clone();
-        (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
+        (spec.data.truncated_share, spec.data.stop_tokens, spec.data.doubt) = (None, None, None);
         spec.eval.digests.clear();
-        spec.pin_rounding();
+        // No default is applied to a fork, and earlier clients refuse the key.
+        if spec.fork.is_none() {
+            spec.pin_rounding();
+        }
         spec.pin_later_rules();
         spec.to_toml()
     }
 
-    /// What the job's owner should know if some of its conversations are longer than a sequence.
-    pub fn truncation_warning(&self) -> Option<String> {
+    /// What the job's owner should know about its data.
+    pub fn data_warnings(&self) -> impl Iterator<Item = String> {
+        self.truncation_warning().into_iter().chain(self.preparation_warning())
+    }
+
+    fn preparation_warning(&self) -> Option<String> {
+        let doubt = self.data.doubt.as_ref()?;
+        Some(format!(
+            "an earlier release prepared the data set, and it {doubt}; unless you meant that, prepare it again in a new folder"
+        ))
+    }
+
+    fn truncation_warning(&self) -> Option<String> {
         let (percent, seq_len) = ((self.data.truncated_share? * 1000.0).ceil() / 10.0, self.model.seq_len);
         Some(format!(
             "conversations are truncated at `model.seq_len` = {seq_len}, which leaves out up to {percent}% of a \

@@ -26,8 +26,24 @@ pub enum ExportError {
     Job(#[from] JobError),
 }
 
-/// Pieces, with ranges of their [`bytes`](TensorFile::bytes).
-pub type Runs = Vec<(u32, Range<usize>)>;
+/// Consecutive bytes of a file.
+pub struct Run {
+    /// The piece that has them.
+    pub piece: u32,
+    /// The type of its values.
+    pub dtype: ExportDtype,
+    /// Their place, if the whole piece has that type.
+    pub bytes: Range<usize>,
+}
+
+impl Run {
+    fn new((piece, values): (u32, Range<usize>), dtype: ExportDtype) -> Self {
+        Self { piece, dtype, bytes: values.start * dtype.bytes()..values.end * dtype.bytes() }
+    }
+}
+
+/// Pieces, with ranges of their values.
+type Runs = Vec<(u32, Range<usize>)>;
 
 /// One of an export's files of tensors.
 pub struct TensorFile {
@@ -52,15 +68,15 @@ impl TensorFile {
     }
 
     /// Its header, its whole size, and the values that follow the header.
-    pub fn plan(&self) -> Result<(Vec<u8>, u64, Runs), JobError> {
+    pub fn plan(&self) -> Result<(Vec<u8>, u64, Vec<Run>), JobError> {
         if !self.has_only_adapters {
             return plan_of_model(&self.job, &self.chunks, self.dtype);
         }
-        let (mut tensors, mut runs) = (TensorList::new(), Runs::new());
+        let (mut tensors, mut runs) = (TensorList::new(), Vec::new());
         for piece in self.chunks.buckets().map(|bucket| bucket.index() as u32) {
             let of_piece = self.group(piece).tensors();
             let values: usize = of_piece.iter().map(|(_, shape)| shape[0] * shape[1]).sum();
-            runs.push((piece, 0..values * self.dtype.bytes()));
+            runs.push(Run::new((piece, 0..values), self.dtype));
             tensors.extend(of_piece);
         }
         let (header, file_bytes) = safetensors_header(tensors, |_| self.dtype);
@@ -96,21 +112,23 @@ impl TensorFile {
         Ok(weights)
     }
 
-    /// A piece, from its `saved` chunk if it has one, and from the [`weights`](Self::weights) of its `adapters` end to end.
-    /// A bias stays in f32, since the small differences of its values choose experts.
-    pub fn bytes(&self, piece: u32, saved: &[u8], adapters: &[f32]) -> Result<Bytes, ExportError> {
+    /// A run, from its piece's `saved` chunk if that has one, and from the [`weights`](Self::weights) of its `adapters` end to end.
+    pub fn bytes(
+        &self,
+        Run { piece, dtype, bytes }: Run,
+        saved: &[u8],
+        adapters: &[f32],
+    ) -> Result<Bytes, ExportError> {
         let values = match self.chunks.get(piece) {
             _ if self.has_only_adapters => self.group(piece).values(adapters),
             Some(Content::Controller { layer }) => {
                 let controller =
                     Controller::from_bytes(&self.job.spec.balance, self.job.controller_shape(layer), saved);
-                return Ok(ExportDtype::F32
-                    .encode(controller.map_err(|_| self.misfit(piece))?.bias())
-                    .into());
+                controller.map_err(|_| self.misfit(piece))?.bias().to_vec()
             }
             _ => self.merged(piece, self.weights(piece, saved)?, adapters),
         };
-        Ok(self.dtype.encode(&values).into())
+        Ok(Bytes::from(dtype.encode(&values)).slice(bytes))
     }
 
     fn merged(&self, chunk: u32, mut weights: Vec<f32>, mut adapters: &[f32]) -> Vec<f32> {
@@ -137,24 +155,64 @@ impl TensorFile {
     }
 }
 
-fn plan_of_model(job: &Job, chunks: &Chunks, dtype: ExportDtype) -> Result<(Vec<u8>, u64, Runs), JobError> {
-    let (mut tensors, mut runs) = exported_tensors(job, chunks)?;
-    let has_finer_biases = dtype != ExportDtype::F32 && !job.spec.absorbs_bias();
-    let biases = if has_finer_biases { chunks.controllers().len() } else { 0 };
-    if has_finer_biases {
-        // They move from the end to the start, where they are aligned whatever the other tensors' sizes are.
-        tensors.rotate_right(biases);
-        runs.sort_by_key(|(chunk, _)| !chunks.controllers().contains(chunk));
+fn plan_of_model(
+    job: &Job,
+    chunks: &Chunks,
+    dtype: ExportDtype,
+) -> Result<(Vec<u8>, u64, Vec<Run>), JobError> {
+    let (tensors, runs) = exported_tensors(job, chunks)?;
+    let first_bias = tensors.len() - if job.spec.absorbs_bias() { 0 } else { chunks.controllers().len() };
+    // Those in f32 come first, where they are aligned whatever the other tensors' sizes are.
+    let mut parts = [ExportDtype::F32, dtype].map(|it| (it, TensorList::new(), Vec::<Range<usize>>::new()));
+    let mut end = 0;
+    for (index, (name, shape)) in tensors.into_iter().enumerate() {
+        // Small differences of their values choose the experts.
+        let stays_exact = dtype == ExportDtype::F32 || index >= first_bias || is_router(job, &name, &shape);
+        let (_, tensors, ranges) = &mut parts[usize::from(!stays_exact)];
+        let start = end;
+        end += shape.iter().product::<usize>();
+        match ranges.last_mut() {
+            Some(last) if last.end == start => last.end = end,
+            _ => ranges.push(start..end),
+        }
+        tensors.push((name, shape));
     }
-    for (_, run) in runs.iter_mut().filter(|(chunk, _)| !chunks.controllers().contains(chunk)) {
-        *run = run.start / size_of::<f32>() * dtype.bytes()..run.end / size_of::<f32>() * dtype.bytes();
+    let mut planned = Vec::new();
+    for (dtype, _, ranges) in &parts {
+        planned.extend(cut(&runs, ranges).into_iter().map(|run| Run::new(run, *dtype)));
     }
+    let [(_, exact, _), (_, rounded, _)] = parts;
+    let count = exact.len();
     let (header, file_bytes) =
-        safetensors_header(tensors, |index| if index < biases { ExportDtype::F32 } else { dtype });
-    Ok((header, file_bytes, runs))
+        safetensors_header(
+            [exact, rounded].concat(),
+            |index| if index < count { ExportDtype::F32 } else { dtype },
+        );
+    Ok((header, file_bytes, planned))
 }
 
-/// The tensors of an export in f32, and their values.
+/// By the names that transformers gives them, since a job's own model does not say which tensors its routers are.
+fn is_router(job: &Job, name: &str, shape: &[usize]) -> bool {
+    shape == [job.spec.model.experts, job.spec.model.hidden]
+        && name.split('.').any(|it| it == "gate" || it == "router")
+}
+
+/// Those `ranges` of the values that `runs` have end to end.
+fn cut(runs: &Runs, ranges: &[Range<usize>]) -> Runs {
+    let mut parts = Vec::new();
+    for values in ranges {
+        let (mut skipped, mut wanted) = (values.start, values.len());
+        for (chunk, run) in runs {
+            let start = run.start + skipped.min(run.len());
+            let part = start..run.end.min(start + wanted);
+            (skipped, wanted) = (skipped.saturating_sub(run.len()), wanted - part.len());
+            parts.extend((!part.is_empty()).then_some((*chunk, part)));
+        }
+    }
+    parts
+}
+
+/// The tensors of an export, and their values.
 fn exported_tensors(job: &Job, chunks: &Chunks) -> Result<(TensorList, Runs), JobError> {
     let (mut tensors, runs) = (job.spec.tensors(job.vocab)?, runs_of_tensors(job, chunks)?);
     // An own model's biases come last. It can start from them even if it absorbs them.
@@ -162,24 +220,14 @@ fn exported_tensors(job: &Job, chunks: &Chunks) -> Result<(TensorList, Runs), Jo
     if job.spec.own_model()?.is_some() || with_twin_experts(&job.spec.model).is_none() {
         return Ok((tensors, runs));
     }
-    let ((tensors, ranges), mut parts) = (twin_tensors(tensors), Vec::new());
-    for values in ranges {
-        let (mut skipped, mut wanted) = (values.start * size_of::<f32>(), values.len() * size_of::<f32>());
-        for (chunk, run) in &runs {
-            let start = run.start + skipped.min(run.len());
-            let part = start..run.end.min(start + wanted);
-            (skipped, wanted) = (skipped.saturating_sub(run.len()), wanted - part.len());
-            parts.extend((!part.is_empty()).then_some((*chunk, part)));
-        }
-    }
-    Ok((tensors, parts))
+    let (tensors, ranges) = twin_tensors(tensors);
+    Ok((tensors, cut(&runs, &ranges)))
 }
 
 /// The values of the model's own tensors. A chunk comes several times if its values belong to tensors that stack all
 /// experts of a layer.
 fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
     let (experts, controllers) = (chunks.description().experts, chunks.controllers());
-    let bytes = |values: Range<usize>| values.start * size_of::<f32>()..values.end * size_of::<f32>();
     let mut runs: Vec<(u32, Range<usize>)> = Vec::new();
     let mut add = |chunk, range: Range<usize>| match runs.last_mut() {
         Some((last, run)) if *last == chunk && run.end == range.start => run.end = range.end,
@@ -189,17 +237,17 @@ fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
         let (layout, layers) = (job.native().layout(), chunks.description().moe_layers());
         for layer in 0..layers {
             for (expert, part) in layout.expert_parts(layer) {
-                add(chunks.of_expert(layer, expert).start, bytes(part.in_chunk));
+                add(chunks.of_expert(layer, expert).start, part.in_chunk);
             }
         }
         for chunk in (0..=layers).flat_map(|stage| chunks.of_bucket(Bucket::Stage(stage))) {
             let places = layout.places_in(chunks.id(chunk));
             let exported = places
                 .filter(|(tensor, ..)| tensor.role != Role::RouterInput && !tensor.role.is_of_adapter());
-            exported.for_each(|(_, in_chunk, _)| add(chunk, bytes(in_chunk)));
+            exported.for_each(|(_, in_chunk, _)| add(chunk, in_chunk));
         }
         if !job.spec.model.absorbs_bias() {
-            controllers.for_each(|chunk| add(chunk, bytes(0..experts)));
+            controllers.for_each(|chunk| add(chunk, 0..experts));
         }
         return Ok(runs);
     };
@@ -208,12 +256,12 @@ fn runs_of_tensors(job: &Job, chunks: &Chunks) -> Result<Runs, JobError> {
     for (vector, part) in model.parts() {
         match vector {
             Vector::Expert(layer, expert) => {
-                add(chunks.of_bucket(Bucket::Experts(layer)).start + expert as u32, bytes(part.in_vector));
+                add(chunks.of_bucket(Bucket::Experts(layer)).start + expert as u32, part.in_vector);
             }
             // The dense vector is exported whole, in its own order.
-            Vector::Dense => dense.by_ref().for_each(|(chunk, &[weights, _])| add(chunk, bytes(0..weights))),
+            Vector::Dense => dense.by_ref().for_each(|(chunk, &[weights, _])| add(chunk, 0..weights)),
             Vector::Bias(_) if job.spec.absorbs_bias() => {}
-            Vector::Bias(layer) => add(controllers.start + layer as u32, bytes(part.in_vector)),
+            Vector::Bias(layer) => add(controllers.start + layer as u32, part.in_vector),
         }
     }
     Ok(runs)
@@ -240,7 +288,7 @@ pub fn named_tensors(job: &Job, saved: &BTreeMap<u32, Bytes>) -> Result<Vec<Name
         for chunk in file.adapters_of(chunk) {
             adapters.extend(file.weights(chunk, read(chunk)?)?);
         }
-        bytes.extend(file.bytes(chunk, read(chunk)?, &adapters)?.slice(range));
+        bytes.extend(file.bytes(Run::new((chunk, range), ExportDtype::F32), read(chunk)?, &adapters)?);
     }
     let mut values = bytes.as_chunks().0.iter().map(|value| f32::from_le_bytes(*value));
     let cut = |(name, shape): (String, Vec<usize>)| NamedTensor {

@@ -132,16 +132,33 @@ impl Job {
         self.fork_again(point, overrides, None, |_, path| open_data(path))
     }
 
-    /// This fork, for the very `overrides` that have made it. Fails if a `data.path` among them now leads to other data.
+    /// This fork, for the very `overrides` that have made it. Those that leave the result alone are applied again. Fails if a
+    /// `data.path` among them now leads to other data. `open_data` is also given the key that names a path.
     pub fn repeat_fork<E: From<JobError>>(
         &self,
         overrides: &[String],
-        open_data: impl Fn(&std::path::Path) -> Result<Dataset, E>,
+        open_data: impl Fn(&str, &std::path::Path) -> Result<Dataset, E>,
     ) -> Result<Self, E> {
-        if let Some(path) = parse_table("", overrides)?.get("data").and_then(|it| it.get("path")?.as_str()) {
-            self.check_data(&open_data(path.as_ref())?)?;
+        let mut spec = self.spec.clone();
+        for argument in overrides {
+            let mut table = spec.to_current_table();
+            apply_override(&mut table, argument)
+                .map_err(|problem| JobError::Override { argument: argument.clone(), problem })?;
+            let changed: JobSpec = serde_path_to_error::deserialize(table).map_err(explain)?;
+            // The others have had their effect, and some would have it twice, as skipped steps would.
+            if spec.changes(&changed).is_empty() {
+                spec = changed;
+            }
         }
-        Ok(self.clone())
+        let names_data = parse_table("", overrides)?.get("data").is_some_and(|it| it.get("path").is_some());
+        if !names_data && spec.to_current_table() == self.spec.to_current_table() {
+            return Ok(self.clone());
+        }
+        let data = open_data("data.path", &spec.data.path)?;
+        self.check_data(&data)?;
+        spec.find_eval_sets(|key, path| open_data(key, path).map(|set| set.path().to_owned()))?;
+        spec.eval.digests = spec.digests_of_sets_in(&self.spec);
+        Ok(Self { upload: self.upload.clone(), ..Self::bind_again(spec, &data, Some(self))? })
     }
 
     /// Like [`Job::fork`], for a request that may have `made` its fork already, perhaps in an earlier version.

@@ -4,9 +4,12 @@
 //! drops far more than this is stopped by its hosts before it fills a disk.
 
 use crate::JobSpec;
+use crate::placement::LoadModel;
 
 /// Drops beyond those that the capacity forces. A controller that works stays well below this.
 const UNFORCED_DROP_SHARE: f64 = 0.01;
+/// Even with steering, a single step may reroute so many.
+const WORST_STEP_SHARE_MIN: f64 = 0.1;
 /// A dense run of drops takes a byte for each, and a sparse one about four.
 const FORCED_DROP_BYTES: f64 = 2.0;
 const UNFORCED_DROP_BYTES: f64 = 4.0;
@@ -88,9 +91,23 @@ impl JobSpec {
             .div_ceil(hosts as u64)
     }
 
-    /// The assignments that such a host is expected to drop, at most.
-    pub(crate) fn drops_per_host(&self, hosts: usize) -> u64 {
-        (self.assignments_per_host(hosts) as f64 * (self.forced_drop_share() + UNFORCED_DROP_SHARE)) as u64
+    /// The drop records that such a host is expected to have waiting when a step is saved.
+    pub fn unsaved_drop_bytes(&self, hosts: usize) -> u64 {
+        self.drop_bytes(hosts) * self.save.every.min(self.steps)
+    }
+
+    /// The assignments that such a host is expected to drop or reroute in its worst step, whether or not its routers `may_collapse`.
+    pub(crate) fn logged_per_host(&self, hosts: usize, may_collapse: bool) -> u64 {
+        let mut share = LoadModel::of(self).overflow_share().max(WORST_STEP_SHARE_MIN);
+        if !self.balance.steers() {
+            // If its routers collapse, only the `top_k` experts that all tokens choose accept any.
+            let accepted = self.balance.capacity_factor * self.model.top_k as f64 / self.model.experts as f64;
+            share = share.max(1.0 - accepted);
+        }
+        if !may_collapse {
+            share = share.min(self.forced_drop_share() + WORST_STEP_SHARE_MIN);
+        }
+        (self.assignments_per_host(hosts) as f64 * share) as u64
     }
 
     fn forced_drop_share(&self) -> f64 {

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use toml::Value;
-use trimtab_data::{Dataset, Opener, canonical_s3_url, is_s3};
+use trimtab_data::{DataRoots, Dataset, Opener, canonical_s3_url, is_s3};
 use trimtab_model::ModelConfig;
 use trimtab_model::weights::{
-    AdaptedFolder, BaseModel, FolderFile, ModelFolder, OpenFile, with_twin_experts,
+    AdaptedFolder, BaseModel, FolderFile, ModelFolder, OpenFile, TensorList, with_twin_experts,
 };
 
-use crate::{JobError, JobSpec, init_tokenizer};
+use crate::{Job, JobError, JobSpec, init_tokenizer};
 
 const HEAD: &str = "lm_head.weight";
 const EMBEDDING: &str = "model.embed_tokens.weight";
@@ -42,7 +42,11 @@ impl JobSpec {
         } else {
             let folder = folder?;
             let init = init.bind(self, &folder, data, false)?;
-            let mut base = BaseModel::read(&folder, data.special_tokens().chat_template.is_some())?;
+            let mut base = BaseModel::read(
+                &folder,
+                data.special_tokens().chat_template.is_some(),
+                init_tokenizer::pads_left(&folder)?,
+            )?;
             let (path, rope_theta) = (init.path.clone(), self.model.rope_theta);
             base.adapted = self.lora.is_some().then_some(AdaptedFolder { path, rope_theta });
             self.base = Some(base);
@@ -53,6 +57,35 @@ impl JobSpec {
             self.model.frozen_in_f32.filter(|it| *it != usual.unwrap_or_default()).or(usual);
         self.init = Some(init);
         Ok(())
+    }
+
+    /// The tensors that the job takes from `folder`.
+    fn tensors_from(&self, folder: &ModelFolder, vocab: usize) -> Result<TensorList, JobError> {
+        let mut tensors = self.tensors(vocab)?;
+        if let Some(model) = self.own_model()? {
+            let added: BTreeSet<_> =
+                model.parts().filter(|(_, it)| it.is_added).map(|(_, it)| it.name).collect();
+            tensors.retain(|(name, _)| folder.has(name) || !added.contains(name));
+        }
+        Ok(tensors)
+    }
+}
+
+impl Job {
+    /// For a job from before jobs stored the settings of `init.path`: this one with them, if the folder still has its model.
+    pub fn with_settings_of_its_folder(&self, roots: &DataRoots) -> Option<Self> {
+        let init = self.spec.init.as_ref().filter(|_| self.spec.base.is_none())?;
+        let folder = init.open(&self.spec, self.vocab, &self.opener(roots)).ok()?;
+        if let Some(model) = self.spec.own_model().ok()? {
+            model.check_config_of(&folder).ok()?;
+        }
+        // Another model of the same sizes may have taken its place.
+        init.check_digest(&folder.digest(self.spec.tensors_from(&folder, self.vocab).ok()?).ok()?).ok()?;
+        let has_template = self.open_data(roots).is_ok_and(|it| it.special_tokens().chat_template.is_some());
+        let mut job = self.clone();
+        job.spec.base =
+            Some(BaseModel::read(&folder, has_template, init_tokenizer::pads_left(&folder).ok()?).ok()?);
+        Some(job)
     }
 }
 
@@ -134,16 +167,13 @@ impl InitConfig {
             }
             init_tokenizer::check(folder, &data.tokenizer_json()?)?;
         }
-        let mut tensors = spec.tensors(data.vocab())?;
+        let tensors = spec.tensors_from(folder, data.vocab())?;
         let own_model = spec.own_model()?;
         if let Some(model) = &own_model {
             if !is_admitted {
                 model.check_config_of(folder)?;
             }
             model.check_format_of(folder)?;
-            let added: BTreeSet<_> =
-                model.parts().filter(|(_, it)| it.is_added).map(|(_, it)| it.name).collect();
-            tensors.retain(|(name, _)| folder.has(name) || !added.contains(name));
         }
         let digest = folder.digest(tensors.clone())?;
         match &own_model {

@@ -50,6 +50,13 @@ pub(crate) fn check(folder: &ModelFolder, ours: &[u8]) -> Result<(), JobError> {
     if is_same { Ok(()) } else { Err(other_tokenizer()) }
 }
 
+/// Whether the class of the folder's tokenizer pads on the left by default. That of an export does not.
+pub(crate) fn pads_left(folder: &ModelFolder) -> Result<bool, JobError> {
+    let Some(file) = folder.text_in(TOKENIZER_FILE)? else { return Ok(false) };
+    let config = folder.text_in(CONFIG_FILE)?.and_then(|text| parse_json(text.as_bytes()).ok());
+    Ok(pretrained::pads_left(folder.path(), &config.unwrap_or_default(), &folder.config()?, file.as_bytes()))
+}
+
 fn check_has_no_vocabulary(folder: &ModelFolder) -> Result<(), JobError> {
     for name in UNREAD_FILES.into_iter().chain(BPE_FILES) {
         if folder.has_file(name)? {

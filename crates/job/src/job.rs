@@ -78,6 +78,23 @@ impl Job {
         (job.fingerprint() == earlier.fingerprint()).then_some(job)
     }
 
+    /// This job with the paths at which `other`, which has the same fingerprint, has found the same contents.
+    pub fn with_paths_of(&self, other: &Self) -> Self {
+        let (mut job, found) = (self.clone(), &other.spec);
+        job.spec.data.path.clone_from(&found.data.path);
+        if let (Some(init), Some(found)) = (&mut job.spec.init, &found.init) {
+            init.path.clone_from(&found.path);
+        }
+        for (name, path) in &mut job.spec.eval.sets {
+            let is_same =
+                self.spec.eval.digests.get(name).is_some_and(|it| found.eval.digests.get(name) == Some(it));
+            if let Some(found) = found.eval.sets.get(name).filter(|_| is_same) {
+                path.clone_from(found);
+            }
+        }
+        job
+    }
+
     /// This job as earlier versions would have bound the same job file, for one whose steps are all that is left of it.
     /// `probe` is what the client has sent, before its chunks were aligned.
     pub fn as_earlier_versions_bound_it(&self, probe: Option<&Probe>) -> Vec<Self> {
@@ -107,6 +124,12 @@ impl Job {
         }
         for mut job in jobs.clone().into_iter().filter(|job| job.spec.model.frozen_in_f32.is_some()) {
             job.spec.model.frozen_in_f32 = None;
+            jobs.push(job);
+        }
+        for mut job in
+            jobs.clone().into_iter().filter(|job| job.spec.balance.moves_whole_tokens == Some(true))
+        {
+            job.spec.balance.moves_whole_tokens = None;
             jobs.push(job);
         }
         for job in jobs.clone().into_iter().filter(|job| job.spec.names_later_rules()) {
@@ -188,10 +211,14 @@ impl Job {
 
     /// Opens the job's data, and follows no link that leads out of `roots`. Data on S3 that this machine has cached needs no server.
     pub fn open_data(&self, roots: &DataRoots) -> Result<Arc<Dataset>, JobError> {
-        let bound = [&self.spec.data.path].into_iter().chain(self.spec.init.iter().map(|init| &init.path));
-        let opener = roots.opener_for(bound.chain(self.spec.eval.sets.values()).cloned().collect());
-        let data = Dataset::open_expecting(&self.spec.data.path, opener, self.data_digest)?;
+        let data = Dataset::open_expecting(&self.spec.data.path, self.opener(roots), self.data_digest)?;
         self.check_data(&data).map(|()| Arc::new(data))
+    }
+
+    /// For the folders that the job is bound to.
+    pub(crate) fn opener(&self, roots: &DataRoots) -> trimtab_data::Opener {
+        let bound = [&self.spec.data.path].into_iter().chain(self.spec.init.iter().map(|init| &init.path));
+        roots.opener_for(bound.chain(self.spec.eval.sets.values()).cloned().collect())
     }
 
     /// The job's training sequences. Fails if `data` is not the job's.

@@ -14,7 +14,7 @@ struct Rule {
     matters: fn(&JobSpec) -> bool,
 }
 
-const RULES: [Rule; 3] = [
+const RULES: [Rule; 4] = [
     Rule {
         key: |it| &mut it.spikes.counts_skips,
         value: |it| it.spikes.counts_skips,
@@ -23,10 +23,12 @@ const RULES: [Rule; 3] = [
     Rule {
         key: |it| &mut it.balance.leaves_full_groups,
         value: |it| it.balance.leaves_full_groups,
-        matters: |it| {
-            let reroutes = it.balance.overflow == Overflow::Reroute && it.balance.capacity_factor.is_finite();
-            reroutes && it.group_limit().is_some_and(|limit| limit.top_groups < it.model.top_k)
-        },
+        matters: choices_share_groups,
+    },
+    Rule {
+        key: |it| &mut it.balance.moves_whole_tokens,
+        value: |it| it.balance.moves_whole_tokens,
+        matters: choices_share_groups,
     },
     Rule {
         key: |it| &mut it.eval.fine_rows,
@@ -34,6 +36,12 @@ const RULES: [Rule; 3] = [
         matters: |it| it.init.is_some() && it.exchange.precision == RowPrecision::Int8,
     },
 ];
+
+/// Whether one of a token's choices can keep another from being rerouted.
+fn choices_share_groups(spec: &JobSpec) -> bool {
+    let reroutes = spec.balance.overflow == Overflow::Reroute && spec.balance.capacity_factor.is_finite();
+    reroutes && spec.group_limit().is_some_and(|limit| limit.top_groups < spec.model.top_k)
+}
 
 impl JobSpec {
     /// Turns on those that matter, unless they already did for one of the `earlier` jobs that it goes on with, which lacks them.

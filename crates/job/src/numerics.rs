@@ -104,11 +104,28 @@ impl JobSpec {
             })
     }
 
-    /// The keys that release 1e2aad9c gave to this job with Muon, if its file names none.
-    pub(crate) fn earlier_arithmetic_of_muon(&self, vocab: usize) -> Option<NumericsConfig> {
-        (self.optimizer.kind == OptimizerKind::Muon && self.takes_default_arithmetic()).then(|| {
-            NumericsConfig { tiny_gradients: self.numerics.tiny_gradients, ..self.default_arithmetic(vocab) }
-        })
+    /// The keys that release 1e2aad9c may have given to this job with Muon. Binding has hidden which of them its file names.
+    pub(crate) fn earlier_arithmetic_of_muon(&self, vocab: usize) -> Vec<NumericsConfig> {
+        if self.optimizer.kind != OptimizerKind::Muon || !self.takes_default_arithmetic() {
+            return Vec::new();
+        }
+        let (usual, mut forms) = (self.default_arithmetic(vocab), Vec::new());
+        let bound = &self.numerics;
+        for named in 0..1 << 4 {
+            let mut keys = bound.without_plain_values();
+            keys.fill_in(&NumericsConfig {
+                backward_factors: bound.backward_factors.filter(|_| named & 1 > 0),
+                logit_factors: bound.logit_factors.filter(|_| named & 2 > 0),
+                forward_factors: bound.forward_factors.filter(|_| named & 4 > 0),
+                head_samples: bound.head_samples.filter(|_| named & 8 > 0),
+                ..NumericsConfig::default()
+            });
+            keys.fill_in(&usual);
+            if !forms.contains(&keys) {
+                forms.push(keys);
+            }
+        }
+        forms
     }
 
     /// Keeps the defaults from changing a job that has been bound, if it is bound again as a new one.

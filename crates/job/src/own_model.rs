@@ -49,6 +49,7 @@ impl JobSpec {
             top_groups,
             ranks_by_best,
             leaves_full_groups: self.balance.leaves_full_groups == Some(true),
+            moves_whole_tokens: self.balance.moves_whole_tokens == Some(true),
         })
     }
 

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchLayout, JobError, JobSpec};
+use crate::{BatchLayout, Job, JobError, JobSpec};
 
 const SIZES_MAX: usize = 64;
 
@@ -80,6 +80,26 @@ impl TokensPerStep {
     }
 }
 
+impl Job {
+    /// What a generation that begins after `saved_step` is planned for. It has room for the largest batch, and its groups are
+    /// few enough for each batch up to the next saved step.
+    pub fn to_plan_after(&self, saved_step: u64) -> Self {
+        self.with_batches_from(self.spec.fewest_tokens_after(saved_step))
+    }
+
+    /// The same for the job's largest steps.
+    pub fn to_plan_at_its_largest(&self) -> Self {
+        self.with_batches_from(self.spec.tokens_per_step.largest())
+    }
+
+    fn with_batches_from(&self, fewest_tokens: usize) -> Self {
+        let mut job = self.clone();
+        let sizes = &mut job.spec.tokens_per_step.0;
+        sizes.iter_mut().for_each(|size| size.tokens = size.tokens.max(fewest_tokens));
+        job
+    }
+}
+
 impl JobSpec {
     /// The tokens in the batch of `step`.
     pub fn tokens_at(&self, step: u64) -> usize {
@@ -100,6 +120,12 @@ impl JobSpec {
     /// The layout of `step`.
     pub fn batch_layout_at(&self, step: u64) -> BatchLayout {
         self.layout_of(self.tokens_at(step))
+    }
+
+    /// The smallest batch from `saved_step` to the next step that is saved.
+    pub(crate) fn fewest_tokens_after(&self, saved_step: u64) -> usize {
+        let steps = saved_step + 1..=self.save.next_after(saved_step, self.steps);
+        steps.map(|step| self.tokens_at(step)).fold(self.tokens_per_step.largest(), usize::min)
     }
 
     /// The layout of each size.

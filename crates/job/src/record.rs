@@ -48,6 +48,9 @@ pub struct StepRecord {
     /// If a fault interrupted the step, the microbatches that had to be computed afterwards.
     #[serde(default)]
     pub recomputed_microbatches: u64,
+    /// By layer, the part of a host's `host_load` that it took over finished from hosts that left within the step. Usually empty.
+    #[serde(default)]
+    pub inherited_load: BTreeMap<String, Vec<u64>>,
     /// What a model of the user's own gave to `log_metric` and `add_loss`: the mean over the step's tokens, by name.
     /// Null if it is not finite.
     #[serde(default)]
@@ -135,7 +138,7 @@ pub struct LayerRecord {
     /// Assignments that went to another expert, because the one that they chose was full.
     #[serde(default)]
     pub rerouted: u64,
-    /// Assignments that each host processed, as counted by that host; keyed by process id.
+    /// Assignments that each host processed, as counted by that host, and its `inherited_load`; keyed by process id.
     pub host_load: BTreeMap<String, u64>,
     /// Assignments that the router would not have made without the bias.
     pub overridden: u64,

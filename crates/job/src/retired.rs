@@ -8,8 +8,15 @@ use toml::{Table, Value};
 
 use crate::{JobError, JobSpec};
 
-const FILLED_IN: [&str; 6] =
-    ["base", "data.stop_tokens", "data.truncated_share", "model.digest", "torch.probe", "init.digest"];
+const FILLED_IN: [&str; 7] = [
+    "base",
+    "data.doubt",
+    "data.stop_tokens",
+    "data.truncated_share",
+    "model.digest",
+    "torch.probe",
+    "init.digest",
+];
 const ONLY_MARGINS: &str = "`steer` has one update rule, which needs no gains";
 const EXPORT_INSTEAD: &str = "use `trimtab fork`, or `trimtab export` with init.path";
 /// Each key, the value that this version always behaves as, in TOML, and what to do instead.

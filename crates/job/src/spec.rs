@@ -124,7 +124,7 @@ impl JobSpec {
         spec.balance.spill = true;
         spec.data.packing.take_if(|packing| *packing == Packing::Wrapped);
         spec.data.carries_quotas.take_if(|is_set| !*is_set);
-        (spec.data.truncated_share, spec.data.stop_tokens) = (None, None);
+        (spec.data.truncated_share, spec.data.stop_tokens, spec.data.doubt) = (None, None, None);
         spec.model.family.take_if(|family| *family == Family::usual_for(self.model.gate));
         spec.model.frozen_in_f32.take_if(|weights| *weights == Default::default());
         spec.numerics = spec.numerics.without_plain_values();
@@ -136,8 +136,13 @@ impl JobSpec {
         spec.without_later_rules(false)
     }
 
-    /// Whether it has a key that processes of protocol 14 cannot read.
-    pub fn has_keys_of_protocol_15(&self) -> bool {
+    /// The first protocol whose processes can read all its keys, unless those of protocol 14 can.
+    pub fn protocol_needed(&self) -> Option<u32> {
+        let has_keys_of_protocol_16 = self.data.doubt.is_some() || self.balance.moves_whole_tokens.is_some();
+        has_keys_of_protocol_16.then_some(16).or(self.has_keys_of_protocol_15().then_some(15))
+    }
+
+    fn has_keys_of_protocol_15(&self) -> bool {
         self.data.carries_quotas.is_some()
             || self.model.frozen_in_f32.is_some()
             || self.has_own_model_of_protocol_15()

@@ -1,9 +1,14 @@
 //! What `model.freeze` and `[lora]` need of a job's other keys.
 
+use trimtab_data::DataRoots;
 use trimtab_model::weights::{AdaptedFolder, ModelFolder, adapter_config_json, with_twin_experts};
 use trimtab_model::{FrozenInF32, LoraConfig, ModelLayout};
 
+use crate::init::InitConfig;
 use crate::{Job, JobError, JobSpec};
+
+/// Of each tensor, when an export asks whether it was rounded. A whole folder would take too long to read.
+const VALUES_SAMPLED: usize = 1 << 12;
 
 impl JobSpec {
     /// Whether any weights are frozen. Every saved step then shares their files with earlier ones.
@@ -27,7 +32,7 @@ impl JobSpec {
             ModelLayout::new(&self.model, vocab).for_training(&self.model, self.lora.as_ref(), false);
         let mut needed = None;
         for (name, shape) in layout.weights(&self.model, vocab) {
-            if folder.is_finer_than_bf16(&name, &shape)? {
+            if folder.is_finer_than_bf16(&name, &shape, usize::MAX)? {
                 match layout.routers().find(|router| router.name == name) {
                     Some(router) if router.is_frozen => needed = Some(FrozenInF32::Routers),
                     Some(_) => {}
@@ -84,6 +89,25 @@ impl Job {
                 (Some(lora), Some(base)) => return Ok((lora, base)),
             };
         Err(JobError::key(key, format!("{problem}; export the whole model")))
+    }
+
+    /// A weight of the job's folder that the adapters were trained on only after it was rounded to bfloat16. A folder that
+    /// is gone cannot be judged.
+    pub fn rounded_base_weight(&self, roots: &DataRoots) -> Option<String> {
+        let in_f32 = self.spec.model.frozen_in_f32.unwrap_or_default();
+        let (_, base) = self.separable_adapters().ok().filter(|_| in_f32 != FrozenInF32::All)?;
+        // A fork has no `[init]`.
+        let init = self.spec.init.clone().unwrap_or(InitConfig { path: base.path.clone(), digest: None });
+        let folder = init.open(&self.spec, self.vocab, &self.opener(roots)).ok()?;
+        let layout = self.native().layout();
+        let is_rounded = |(name, shape): &(String, Vec<usize>)| {
+            let is_kept = in_f32 == FrozenInF32::Routers && layout.routers().any(|it| it.name == *name);
+            let is_of_a_later_expert = name.contains(".experts.") && !name.contains(".experts.0.");
+            !is_kept
+                && !is_of_a_later_expert
+                && folder.is_finer_than_bf16(name, shape, VALUES_SAMPLED).unwrap_or(false)
+        };
+        layout.weights(&self.spec.model, self.vocab).into_iter().find(is_rounded).map(|(name, _)| name)
     }
 
     /// Compares those keys with the model's tensors, which takes too long to do whenever a job is read.

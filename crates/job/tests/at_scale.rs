@@ -41,6 +41,18 @@ fn tokens_stay_on_their_machine_where_weights_are_cheaper_to_move() {
 }
 
 #[test]
+fn an_unsteered_job_has_memory_for_the_records_of_collapsed_routers() {
+    let bytes = |capacity: f64| {
+        let mut job = job(&format!("balance.controller = 'none'\n{TIDE}"), 1 << 24);
+        job.spec.balance.capacity_factor = capacity;
+        footprint(&job, 1).memory.bytes(1) as f64 / job.spec.assignments_per_host(1) as f64
+    };
+    let for_records = bytes(1.25) - bytes(f64::INFINITY);
+    // Of eight bytes for each assignment, every job is given a tenth.
+    assert!(for_records > 7.0, "{for_records}");
+}
+
+#[test]
 fn experts_are_spread_wider_when_their_replicas_do_not_fit() {
     let (job, mut hosts) = (job(REEF, 16 << 15), HostShape::uniform(16, 1, 1));
     hosts
@@ -171,6 +183,9 @@ fn ocean_fits_128_small_machines_and_the_127_that_a_loss_leaves() {
         // Two microbatches in a third of the hosts give each as much work as three in half of them.
         let in_flight = plan.memory.microbatches_in_flight;
         assert!(in_flight >= if plan.groups.len() < 3 { 3 } else { 2 } && !plan.memory.recompute, "{plan:?}");
+        let roomy = Parallelism::choose(&job(OCEAN, 128 << 15), &machines(hosts, 1, u64::MAX));
+        let [seconds, least] = [&plan, &roomy].map(|it| it.work.seconds(MachineSpeeds::ORDINARY));
+        assert!(seconds <= 1.2 * least, "{seconds} s, and {least} s with any memory");
         let leanest = Parallelism::choose(&job(OCEAN, 128 << 15), &machines(hosts, 1, 0));
         assert!(leanest.memory.recompute && leanest.memory_bytes < plan.memory_bytes, "{leanest:?}");
     }

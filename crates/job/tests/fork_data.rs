@@ -196,6 +196,21 @@ fn many_short_phases_starve_no_source_and_a_saved_job_keeps_its_batches() {
 }
 
 #[test]
+fn the_report_of_an_old_fork_with_many_phases_has_no_later_key() {
+    let folder = Folder::new();
+    let data = folder.text("data", &[("a", 90_000), ("b", 90_000)]);
+    let phases = Vec::from_iter((1..9).map(|it| format!("{{from_step={it}, weights={{a={it}, b=1}}}}")));
+    let mut saved = Job::bind(spec(&[&format!("data.mixture=[{}]", phases.join(","))]), &data).unwrap();
+    saved.spec.data.carries_quotas.take().unwrap();
+    let made = fork(&saved, 1, &[]);
+    let report = made.spec.to_report();
+    assert!(!report.contains("carries_quotas"));
+    let submitted =
+        Job::bind_again(JobSpec::parse_resubmitted(&report, &[]).unwrap(), &data, Some(&made)).unwrap();
+    assert_eq!(submitted.fingerprint(), made.fingerprint());
+}
+
+#[test]
 fn a_repeated_fork_takes_nothing_that_its_parent_was_given_since() {
     let folder = Folder::new();
     let mut parent = Job::bind(spec(&["save.copies=3"]), &folder.text("data", &[("a", 9000)])).unwrap();

@@ -112,3 +112,30 @@ fn a_header_that_would_take_far_more_memory_than_its_text_is_refused() {
     fs::write(folder.path().join(ExportFile::Weights.name()), file).unwrap();
     assert!(ModelFolder::open(folder.path()).unwrap_err().to_string().contains("too many values"));
 }
+
+#[test]
+fn a_job_that_did_not_store_the_settings_of_its_folder_exports_them_while_that_exists() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = trimtab_data::write_synthetic(&folder.path().join("data"), 64, &[("a", 600_000)]).unwrap();
+    let text = "steps = 1\ndata.path = 'data'\nmodel = { hidden = 16, heads = 1, experts = 3, seq_len = 32 }";
+    let source = Job::bind(JobSpec::parse(text, &[]).unwrap(), &data).unwrap();
+    let (mut weights, file_bytes) =
+        safetensors_header(source.spec.tensors(source.vocab).unwrap(), |_| Default::default());
+    weights.resize(file_bytes as usize, 0);
+    let write = |file: ExportFile, bytes: &[u8]| fs::write(folder.path().join(file.name()), bytes).unwrap();
+    write(ExportFile::Weights, &weights);
+    write(ExportFile::Config, &source.config_json(None, 0).unwrap());
+    write(ExportFile::GenerationConfig, br#"{"temperature": 0.6}"#);
+    let init = [format!("init.path={}", folder.path().display())];
+    let mut job = Job::bind(JobSpec::parse(text, &init).unwrap(), &data).unwrap();
+    let (stored, roots) = (job.spec.base.take(), Default::default());
+
+    assert!(stored.is_some());
+    assert_eq!(job.with_settings_of_its_folder(&roots).unwrap().spec.base, stored);
+    write(ExportFile::Weights, &[&weights[..weights.len() - 4], &1f32.to_le_bytes()].concat());
+    assert!(job.with_settings_of_its_folder(&roots).is_none());
+    write(ExportFile::Weights, &weights);
+    let other = Job::bind(JobSpec::parse(text, &["model.experts=4".into()]).unwrap(), &data).unwrap();
+    write(ExportFile::Config, &other.config_json(None, 0).unwrap());
+    assert!(job.with_settings_of_its_folder(&roots).is_none());
+}

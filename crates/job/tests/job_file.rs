@@ -167,6 +167,15 @@ fn with_muon_only_a_saved_job_has_cheaper_arithmetic_that_it_does_not_name() {
         (bound(&[muon]), bound(&[muon, "numerics.head_samples=256", "numerics.backward_factors=int7"]));
     assert_eq!(Job::bind_again(file(&[muon]), &data, Some(&named)).unwrap().fingerprint(), new.fingerprint());
     assert!(new.as_earlier_versions_bound_it(None).iter().any(|it| it.fingerprint() == named.fingerprint()));
+    for key in ["head_samples=64", "head_samples=0", "backward_factors=int16", "forward_factors=int7"] {
+        let key = &format!("numerics.{key}");
+        let (new, mut old) = (bound(&[muon, key]), bound(&[muon, key]));
+        old.spec.numerics = trimtab_job::NumericsConfig {
+            tiny_gradients: new.spec.numerics.tiny_gradients,
+            ..bound(&[key]).spec.numerics
+        };
+        assert!(new.as_earlier_versions_bound_it(None).contains(&old), "{key}");
+    }
 }
 
 #[test]
@@ -470,7 +479,8 @@ fn only_a_new_job_gets_the_later_rules_that_matter_to_it() {
     let new = Job::bind(sent.clone(), &data).unwrap();
     let mut old = new.clone();
     (old.spec.spikes.counts_skips, old.spec.balance.leaves_full_groups) = (None, None);
-    assert!(new.spec.has_keys_of_protocol_15() && new.fingerprint() != old.fingerprint());
+    assert_eq!(old.spec.balance.moves_whole_tokens.take(), Some(true));
+    assert!(new.spec.protocol_needed().is_some() && new.fingerprint() != old.fingerprint());
     assert!(new.as_earlier_versions_bound_it(None).contains(&old));
     for (job, rule) in [(new, Some(true)), (old, None)] {
         assert_eq!(Job::bind_again(sent.clone(), &data, Some(&job)).unwrap(), job);

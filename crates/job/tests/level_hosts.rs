@@ -148,3 +148,59 @@ fn pipelines_on_unequal_hosts_are_level() {
     }
     assert!(with_pipelines >= 20, "{with_pipelines}");
 }
+
+/// The busiest host's load in four stages, over steps in which four layers keep these shares.
+fn load_over(steps: impl Iterator<Item = [f64; 4]>, has_spare_memory: bool) -> f64 {
+    let job = job(
+        "model.layers=4 model.expert_width=2048 parallelism.pipeline_stages=4 parallelism.expert_parallel_size=4",
+    );
+    let mut placement = Placement::fresh(&job, HostShape::uniform(4, 1, 1));
+    assert_eq!(placement.parallelism.pipeline_stages, 4);
+    if !has_spare_memory {
+        placement.hosts.iter_mut().for_each(|host| host.memory_bytes = placement.parallelism.memory_bytes);
+    }
+    let (chunks, speeds) = (Chunks::of(&job), Speeds::of_placement(&placement));
+    let (mut holders, mut loads) = (Holders::new(&placement, &chunks, &speeds), [0.0; 4]);
+    for kept in steps {
+        for (layer, kept) in kept.into_iter().enumerate() {
+            let shares = holders.even_shares(0, layer);
+            for (&rank, &share) in holders.hosts_of(0, layer).iter().zip(&shares) {
+                loads[rank as usize] += kept * f64::from(share) / f64::from(shares.iter().sum::<u32>());
+            }
+        }
+        holders.note_kept(kept.into());
+        if holders.is_outdated(&placement, &chunks, &speeds) {
+            holders = holders.recut(&placement, &chunks, &speeds);
+            assert!(!holders.is_outdated(&placement, &chunks, &speeds));
+        }
+    }
+    4.0 * loads.into_iter().fold(0.0, f64::max) / loads.iter().sum::<f64>()
+}
+
+fn load_after_drops(kept: [f64; 4], has_spare_memory: bool) -> f64 {
+    load_over(std::iter::repeat_n(kept, 100), has_spare_memory)
+}
+
+#[test]
+fn later_steps_make_up_for_cuts_that_lagged_behind_a_collapse() {
+    let collapse = |step: i32| {
+        let [late, early] = [25, 5].map(|from| 0.7_f64.powi((step - from).max(0)).max(0.08));
+        [late, early, early, early]
+    };
+    let load = load_over((0..100).map(collapse), true);
+    assert!(load <= 1.3, "{load}");
+}
+
+#[test]
+fn a_pipelines_cuts_follow_what_its_layers_keep() {
+    for kept in [[1.0, 1.0, 0.1, 0.1], [0.1, 0.1, 0.1, 1.0], [0.1, 1.0, 0.1, 0.1]] {
+        assert!(load_after_drops(kept, true) <= 1.25, "{kept:?}");
+    }
+    assert!(load_after_drops([0.53, 0.39, 0.36, 0.24], false) <= 1.25);
+}
+
+#[test]
+#[should_panic(expected = "see docs/known-issues.md")]
+fn a_pipeline_without_spare_memory_is_level_whatever_its_layers_keep() {
+    assert!(load_after_drops([1.0, 1.0, 0.1, 0.1], false) <= 1.3, "see docs/known-issues.md");
+}

@@ -7,6 +7,7 @@
 //! Invariants:
 //! - The rounding depends only on the unit's key, so any host may compute any unit.
 //! - A unit adds to each parameter at most once.
+//! - [`ChunkGradient::checksum`] grows with the sums and is never taken from them, so it vouches for no error in them.
 //! - [`ChunkGradient::bound`] is at least the magnitude of every partial sum, in any order. While it is below 2^31
 //!   nothing has wrapped. It depends on the units alone, so whether a step overflows does not depend on the hosts.
 
@@ -14,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use trimtab_numerics::{Path, View, add_rounded};
+use trimtab_numerics::{Path, View, add_rounded, checksum_of_sums};
 
 /// Consecutive parameters of a chunk that share a scale. A chunk's last block may be short.
 pub const SCALE_BLOCK: usize = trimtab_numerics::SCALE_BLOCK;
@@ -24,6 +25,8 @@ pub const SCALE_BLOCK: usize = trimtab_numerics::SCALE_BLOCK;
 pub struct ChunkGradient {
     /// One for each parameter, or empty if nothing has been added.
     pub sums: Vec<i32>,
+    /// What [`checksum_of_sums`] must give.
+    pub checksum: u32,
     /// The saturating sum, over the units, of each one's largest integer.
     pub bound: u64,
     /// The first parameter whose gradient was not finite in some unit.
@@ -34,6 +37,11 @@ pub struct ChunkGradient {
 }
 
 impl ChunkGradient {
+    /// Whether the sums match their checksum.
+    pub fn is_intact(&self) -> bool {
+        checksum_of_sums(&self.sums) == self.checksum
+    }
+
     /// Accounts for the units of another partial sum, whose values the caller adds.
     pub fn merge_bounds(&mut self, bound: u64, not_finite_at: Option<u32>) {
         self.bound = self.bound.saturating_add(bound);
@@ -180,7 +188,9 @@ impl<'a> UnitGradient<'a> {
             }
             let gradient = &mut *gradient.lock();
             gradient.sums.resize(*parameters, 0);
-            let magnitude = add_rounded(self.path, part, (at, stride), factors, dither, &mut gradient.sums);
+            let (magnitude, checksum) =
+                add_rounded(self.path, part, (at, stride), factors, dither, &mut gradient.sums);
+            gradient.checksum = gradient.checksum.wrapping_add(checksum);
             if magnitude.is_finite() {
                 let largest = &mut self.largest.lock()[vector];
                 largest.resize(chunks.len(), 0);

@@ -35,7 +35,10 @@ impl NativeJob<'_> {
     /// What each thread holds: one key and value head, a tile's scores against it, and a tile of each activation.
     pub fn thread_scratch_bytes(&self) -> usize {
         let (config, query_width) = (self.model, self.model.qkv_widths()[0]);
-        let values_per_key = 3 * SPAN + 5 * config.head_dim() / 2 + 2 * config.value_head_dim();
+        // Packing pads a narrow head to a whole panel.
+        let [key_width, value_width] =
+            [config.head_dim(), config.value_head_dim()].map(|it| it.max(Right::PANEL));
+        let values_per_key = 3 * SPAN + 5 * key_width / 2 + 2 * value_width;
         let mlp_width = config.mlp_width(0).max(config.mlp_width(config.layers - 1)).max(config.expert_width);
         let values_per_row = 7 * config.hidden.max(config.result_width())
             + if config.qk_norm { 5 } else { 3 } * query_width

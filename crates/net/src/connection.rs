@@ -7,7 +7,7 @@ use std::any::Any;
 use std::io::{self, IoSlice};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::frame::{self, Decoder, STRIDE_BYTES};
 use super::handshake::DeferredEncryption;
+use super::traffic::TrafficMeter;
 use super::version::{self, Protocols};
 use super::{ConnectionError, Stream, network};
 
@@ -31,11 +32,16 @@ pub struct Connection {
     stream: Box<dyn Stream>,
     deferred: Option<DeferredEncryption>,
     peer_protocol: u32,
+    meter: Arc<TrafficMeter>,
 }
 
 impl Connection {
     pub(super) fn new(stream: Box<dyn Stream>, deferred: Option<DeferredEncryption>) -> Self {
-        Self { stream, deferred, peer_protocol: Protocols::ours().newest }
+        Self { stream, deferred, peer_protocol: Protocols::ours().newest, meter: Arc::default() }
+    }
+
+    pub(super) fn counted_by(self, meter: &Arc<TrafficMeter>) -> Self {
+        Self { meter: meter.clone(), ..self }
     }
 
     pub(super) fn with_peer(self, protocols: Protocols) -> Self {
@@ -88,8 +94,12 @@ impl Connection {
             timeout,
             waiting_since: None,
             activity: Arc::default(),
+            meter: self.meter.clone(),
         };
-        (Sender { protocol, writer, timeout, torn: false, stays_on_machine: false }, receiver)
+        (
+            Sender { protocol, writer, timeout, torn: false, stays_on_machine: false, meter: self.meter },
+            receiver,
+        )
     }
 }
 
@@ -101,9 +111,13 @@ pub struct Sender {
     /// Set when a frame was left half written. No further frame can be sent after that.
     torn: bool,
     stays_on_machine: bool,
+    meter: Arc<TrafficMeter>,
 }
 
 impl Sender {
+    /// See [`Self::send_paced`].
+    pub const HALT: Duration = Duration::from_secs(1);
+
     /// Sets how long a send may go without transferring a byte. `None` disables the timeout.
     pub fn set_timeout(&mut self, timeout: Option<Duration>) {
         self.timeout = timeout;
@@ -114,7 +128,8 @@ impl Sender {
         self.send_paced(head, payload, &|| None).await
     }
 
-    /// Like [`Self::send`], but after each stride of a long payload it rests for as long as `pause` says.
+    /// Like [`Self::send`], but after each stride of a long payload it rests for as long as `pause` says. Between rests of
+    /// [`Self::HALT`] it sends only one byte, which keeps the other end waiting.
     pub async fn send_paced(
         &mut self,
         head: &impl Serialize,
@@ -124,13 +139,20 @@ impl Sender {
         let (prefix, head) = self.begin(head, payload.len())?;
         let mut checksum = crc32fast::Hasher::new();
         let (mut batch, mut batch_bytes) = (vec![IoSlice::new(&prefix)], 0);
-        for chunk in head.chunks(STRIDE_BYTES).chain(payload.chunks(STRIDE_BYTES)) {
+        for mut chunk in head.chunks(STRIDE_BYTES).chain(payload.chunks(STRIDE_BYTES)) {
             if batch_bytes >= STRIDE_BYTES {
                 self.write_all(&mut batch).await?;
                 batch.clear();
                 batch_bytes = 0;
-                if let Some(pause) = pause() {
+                while let Some(pause) = pause() {
                     sleep(pause).await;
+                    let Some((byte, rest)) = chunk.split_at_checked(1).filter(|_| pause == Self::HALT) else {
+                        break;
+                    };
+                    checksum.update(byte);
+                    self.write_all(&mut [IoSlice::new(byte)]).await?;
+                    within(self.timeout, Instant::now(), self.writer.flush()).await?;
+                    chunk = rest;
                 }
             }
             checksum.update(chunk);
@@ -190,7 +212,10 @@ impl Sender {
         while !slices.is_empty() {
             match within(self.timeout, Instant::now(), self.writer.write_vectored(slices)).await? {
                 0 => return Err(ConnectionError::Closed),
-                written => IoSlice::advance_slices(&mut slices, written),
+                written => {
+                    self.meter.note_sent(written);
+                    IoSlice::advance_slices(&mut slices, written);
+                }
             }
         }
         Ok(())
@@ -205,6 +230,7 @@ pub struct Receiver {
     timeout: Option<Duration>,
     waiting_since: Option<Instant>,
     activity: Arc<Activity>,
+    meter: Arc<TrafficMeter>,
 }
 
 /// A receiver's progress, which another task reads to check that the peer is alive.
@@ -214,6 +240,8 @@ pub struct Activity {
     pub heard: AtomicBool,
     /// Whether part of a frame has arrived and the rest has not.
     pub inside_frame: AtomicBool,
+    /// How much of frames has arrived in all.
+    pub frame_bytes: AtomicU64,
 }
 
 impl Receiver {
@@ -236,11 +264,14 @@ impl Receiver {
     ) -> Result<(T, Bytes), ConnectionError> {
         loop {
             let since = *self.waiting_since.get_or_insert_with(Instant::now);
-            let read = within(self.timeout, since, self.reader.read_buf(&mut self.decoder.space())).await;
+            let read = within(self.timeout, since, self.reader.read_buf(&mut self.decoder.space()))
+                .await
+                .inspect(|&bytes| self.meter.note_received(bytes));
             self.waiting_since = None;
-            if read? == 0 {
-                return Err(ConnectionError::Closed);
-            }
+            match read? {
+                0 => return Err(ConnectionError::Closed),
+                bytes => self.activity.frame_bytes.fetch_add(bytes as u64, Relaxed),
+            };
             let frame = self.decoder.advance(limit_bytes)?;
             self.activity.heard.store(true, Relaxed);
             self.activity.inside_frame.store(self.decoder.is_inside_frame(), Relaxed);
@@ -261,8 +292,9 @@ impl Receiver {
         let mut space = buffer.limit(bytes);
         while space.has_remaining_mut() {
             self.activity.inside_frame.store(true, Relaxed);
-            if self.reader.read_buf(&mut space).await? == 0 {
-                return Err(ConnectionError::Closed);
+            match self.reader.read_buf(&mut space).await? {
+                0 => return Err(ConnectionError::Closed),
+                read => self.meter.note_received(read),
             }
             self.activity.heard.store(true, Relaxed);
         }

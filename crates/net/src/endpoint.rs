@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::handshake::{Credentials, DeferredEncryption};
-use super::{Connection, ConnectionError, Listener, Network, Purpose, Secret, Stream};
+use super::{Connection, ConnectionError, Listener, Network, Purpose, Secret, Stream, Traffic};
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 const HANDSHAKES_MAX: usize = 256;
@@ -39,8 +39,14 @@ impl Endpoint {
 
     /// Connects to a member of the pool. It makes one attempt, which takes at most ten seconds.
     pub async fn dial(&self, address: &str, purpose: Purpose) -> Result<Connection, ConnectionError> {
-        let attempt =
-            async { self.credentials.introduce(self.network.connect(address).await?, purpose).await };
+        let attempt = async {
+            let stream = match purpose {
+                // A file that was given up must not take the link from one that is needed.
+                Purpose::Files => self.network.connect_without_linger(address),
+                _ => self.network.connect(address),
+            };
+            self.credentials.introduce(stream.await?, purpose).await
+        };
         timeout(HANDSHAKE_TIME_MAX, attempt)
             .await
             .map_err(|_| ConnectionError::TimedOut(HANDSHAKE_TIME_MAX))?
@@ -51,11 +57,17 @@ impl Endpoint {
         (&self.credentials.secret, self.credentials.encrypt)
     }
 
+    /// What the connections of this endpoint and its clones have carried since the last call.
+    pub fn take_traffic(&self) -> Traffic {
+        self.credentials.meter.take()
+    }
+
     /// Continues a mesh connection that another process has accepted; see [`Connection::into_socket`].
     pub fn adopt(&self, socket: OwnedFd, purpose: Purpose, must_encrypt: bool) -> io::Result<Connection> {
         let credentials = self.credentials.clone();
         let deferred = must_encrypt.then_some(DeferredEncryption { credentials, purpose, is_dialler: false });
-        Ok(Connection::new(Box::new(TcpStream::from_std(socket.into())?), deferred))
+        Ok(Connection::new(Box::new(TcpStream::from_std(socket.into())?), deferred)
+            .counted_by(&self.credentials.meter))
     }
 
     /// Accepts connections from members of the pool at `address` until the acceptor is dropped.

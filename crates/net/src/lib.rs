@@ -17,6 +17,7 @@ mod in_memory;
 mod network;
 mod platform;
 mod secret;
+mod traffic;
 mod version;
 
 pub use connection::Activity;
@@ -29,4 +30,5 @@ pub use in_memory::InMemory;
 pub use network::{Listener, Network, Stream, Tcp};
 pub use platform::{Crashed, Platform};
 pub use secret::{BadSecret, Secret};
+pub use traffic::Traffic;
 pub use version::{PROTOCOL_VERSION, Since};

@@ -4,6 +4,7 @@
 use std::any::Any;
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use socket2::SockRef;
@@ -36,6 +37,11 @@ pub trait Network: Send + Sync + 'static {
     /// Opens a stream. The caller is responsible for a timeout.
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
 
+    /// The same, but what is still unsent when the stream is dropped, or its process ends, is never sent.
+    async fn connect_without_linger(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        self.connect(address).await
+    }
+
     /// Binds an address.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 }
@@ -48,6 +54,12 @@ pub struct Tcp;
 impl Network for Tcp {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
         without_delay(TcpStream::connect(address).await?)
+    }
+
+    async fn connect_without_linger(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let stream = TcpStream::connect(address).await?;
+        SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+        without_delay(stream)
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {

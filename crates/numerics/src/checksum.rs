@@ -3,13 +3,13 @@
 //! Every step is a bijection of the state, and of the value that it takes in, so changing any one value always
 //! changes the result.
 
-use crate::{LANES, Path};
+use crate::{LANES, Path, Vector, View, dispatch, for_lanes};
 
 /// Enough independent lanes that no addition waits for the one before it.
 const WIDTH: usize = 4 * LANES;
 
 /// The checksum of some runs of values.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Checksum([u32; WIDTH]);
 
 impl Default for Checksum {
@@ -35,11 +35,43 @@ impl Checksum {
         add_lanes(&mut self.0, rest);
     }
 
+    /// Reads the bits of a matrix, without what lies between its rows.
+    pub fn add_rows(&mut self, rows: View) {
+        dispatch!(Path::chosen(), add_rows(bytemuck::cast_mut(&mut self.0), rows));
+    }
+
+    /// That of one matrix.
+    pub fn of_rows(rows: View) -> Self {
+        let mut checksum = Self::default();
+        checksum.add_rows(rows);
+        checksum
+    }
+
     /// The result.
     pub fn finish(self) -> u64 {
         self.0
             .iter()
             .fold(0, |sum: u64, &lane| sum.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(lane.into()))
+    }
+}
+
+#[inline(always)]
+fn add_rows<V: Vector>(lanes: &mut [[f32; LANES]; WIDTH / LANES], rows: View) {
+    let [mut a, mut b, mut c, mut d] =
+        [V::load(&lanes[0]), V::load(&lanes[1]), V::load(&lanes[2]), V::load(&lanes[3])];
+    for row in 0..rows.height() {
+        let (whole, rest) = rows.row(row).as_chunks::<WIDTH>();
+        for values in whole {
+            a = a.rotate_bits().add_integers(V::read(values, 0));
+            b = b.rotate_bits().add_integers(V::read(values, LANES));
+            c = c.rotate_bits().add_integers(V::read(values, 2 * LANES));
+            d = d.rotate_bits().add_integers(V::read(values, 3 * LANES));
+        }
+        for_lanes!(rest.len(), |at| [a, b, c, d] =
+            [b, c, d, a.rotate_bits().add_integers(V::read(rest, at))]);
+    }
+    for (sum, lanes) in [a, b, c, d].into_iter().zip(lanes) {
+        sum.store(lanes);
     }
 }
 

@@ -89,6 +89,12 @@ impl<Values: Deref<Target = [f32]>> Strided<Values> {
         Self { height: values.len() / width, values, width, stride: width }
     }
 
+    /// All of `values`, even none, as one row.
+    #[inline]
+    pub fn one_row(values: Values) -> Self {
+        Self { height: 1, width: values.len(), stride: values.len(), values }
+    }
+
     /// The number of rows.
     #[inline(always)]
     pub fn height(&self) -> usize {

@@ -5,7 +5,9 @@
 
 use crate::matrix::Aligned;
 use crate::prefetch::prefetch_line;
-use crate::{Checksum, LANES, Path, Precision, Vector, View, ViewMut, dispatch, for_lanes};
+use crate::{
+    Checksum, LANES, Path, Precision, Vector, View, ViewMut, dispatch, for_lanes, twice, write_twice,
+};
 
 /// Values of a row that share a vector of words.
 pub(crate) const RUN: usize = 2 * LANES;
@@ -36,17 +38,22 @@ impl SavedMatrix {
 
     /// Replaces the rows from `first` on. `rows` may be narrower than the matrix.
     pub fn write(&mut self, path: Path, first: usize, rows: View) {
-        dispatch!(path, Self::write_rows(self, first, rows));
+        twice(|| {
+            dispatch!(path, Self::write_rows(self, first, rows));
+            Checksum::of_rows(View::one_row(
+                &self.words[first * self.row_words..][..rows.height() * self.row_words],
+            ))
+        });
     }
 
     /// Fills `rows` with the rows from `first` on.
     pub fn read(&self, path: Path, first: usize, rows: ViewMut) {
-        dispatch!(path, Self::read_rows(self, first, None, rows));
+        write_twice([rows], |[rows]| dispatch!(path, Self::read_rows(self, first, None, rows)));
     }
 
     /// As [`Self::read`], with each row multiplied by its factor.
     pub fn read_scaled(&self, path: Path, first: usize, factors: &[f32], rows: ViewMut) {
-        dispatch!(path, Self::read_rows(self, first, Some(factors), rows));
+        write_twice([rows], |[rows]| dispatch!(path, Self::read_rows(self, first, Some(factors), rows)));
     }
 
     /// Reads all of its memory.
@@ -61,9 +68,9 @@ impl SavedMatrix {
         (self.words.as_chunks().0, self.row_words / LANES)
     }
 
-    /// [`Self::write`], within a kernel. Rows may be as short as one run, so bounds are checked once for all whole runs.
+    /// Rows may be as short as one run, so bounds are checked once for all whole runs.
     #[inline(always)]
-    pub fn write_rows<V: Vector>(&mut self, first: usize, rows: View) {
+    fn write_rows<V: Vector>(&mut self, first: usize, rows: View) {
         let (step, whole) = (self.row_words, if self.rounds { rows.width() / RUN } else { 0 });
         assert!(whole * LANES <= step);
         let saved = &mut self.words[first * step..][..rows.height() * step];

@@ -3,13 +3,13 @@
 // A page is a function of (main, wake) that returns { title, refresh, close? }. `refresh` resolves to true to be
 // called again at once, and `wake` asks for a refresh now.
 
-import { Refusal, token } from "./api.js";
 import { comparePage } from "./compare.js";
 import { element, notice } from "./dom.js";
 import * as format from "./format.js";
 import { jobPage } from "./job.js";
 import { hostsPage, queuePage } from "./pool.js";
 import { sweepPage } from "./sweep.js";
+import { Refusal, token } from "./token.js";
 
 const REFRESH_MS = 1500;
 /** Figures are no longer shown as current once their refresh has taken this long. */
@@ -33,8 +33,8 @@ function open(problem) {
     link.ariaCurrent = (link.hash === "#/hosts") === (section === "hosts") ? "page" : null;
   }
   close();
-  signOut.hidden = !token.get();
-  if (!token.get()) return main.append(signInForm(problem));
+  signOut.hidden = !token.isSet();
+  if (!token.isSet()) return main.append(signInForm(problem));
   if (section === "jobs" && job) current = jobPage(main, () => wake(), decode(job));
   else if (section === "compare" && job) current = comparePage(main, () => wake(), job.split(",").map(decode));
   else if (section === "sweeps" && sweep) current = sweepPage(main, () => wake(), decode(job), decode(sweep));

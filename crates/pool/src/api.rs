@@ -434,6 +434,8 @@ pub struct DropsQuery {
 
 /// The header that says which step an exported file is of.
 pub const EXPORTED_STEP_HEADER: &str = "trimtab-step";
+/// Comes with adapters that belong to their folder's weights only after those are rounded to bfloat16, and names one such weight.
+pub const ROUNDED_BASE_HEADER: &str = "trimtab-rounded-base";
 
 /// Which step to export, and how.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]

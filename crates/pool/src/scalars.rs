@@ -2,17 +2,19 @@
 
 use crate::api::StepRecord;
 
-/// Takes consecutive step records.
+/// Takes step records in order. The first after a gap has no speed.
 #[derive(Default)]
 pub struct Scalars {
-    previous_finished_at: Option<f64>,
+    /// The last step, and when it finished.
+    previous: Option<(u64, f64)>,
 }
 
 impl Scalars {
     /// The names and values of the next step.
     pub fn of(&mut self, record: &StepRecord) -> Vec<(String, f64)> {
-        let before = self.previous_finished_at.replace(record.finished_at());
-        scalars(record, before.map(|before| record.finished_at() - before))
+        let before = self.previous.replace((record.step, record.finished_at()));
+        let before = before.filter(|(step, _)| step + 1 == record.step);
+        scalars(record, before.map(|(_, before)| record.finished_at() - before))
     }
 }
 

@@ -61,15 +61,11 @@ pub fn opening(job: &JobStatus) -> Vec<u8> {
 #[derive(Default)]
 pub struct Encoder {
     scalars: Scalars,
-    last_step: u64,
 }
 
 impl Encoder {
     /// The bytes for the next step.
     pub fn step(&mut self, record: &StepRecord) -> Vec<u8> {
-        if std::mem::replace(&mut self.last_step, record.step) + 1 != record.step {
-            self.scalars = Scalars::default();
-        }
         let values =
             self.scalars.of(record).into_iter().map(|(tag, value)| Scalar { tag, value: Some(value as f32) });
         let summary = Some(Summary { values: values.collect() });

@@ -79,9 +79,14 @@ pub(crate) fn sign(token_hash: &blake3::Hash, authority: &str) -> blake3::Hash {
     blake3::keyed_hash(token_hash.as_bytes(), authority.as_bytes())
 }
 
-/// `count` bytes from the operating system's generator, in hexadecimal.
-pub(crate) fn random_hex(count: usize) -> String {
+/// `count` bytes from the operating system's generator.
+pub(crate) fn random_bytes(count: usize) -> Vec<u8> {
     let mut bytes = vec![0; count];
     getrandom::fill(&mut bytes).expect("the operating system has a random number generator");
-    hex::encode(bytes)
+    bytes
+}
+
+/// The same, in hexadecimal.
+pub(crate) fn random_hex(count: usize) -> String {
+    hex::encode(random_bytes(count))
 }

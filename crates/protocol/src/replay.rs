@@ -12,6 +12,7 @@ pub fn encode_job(job: &Job) -> Bytes {
 pub fn job_to_replay(job: &Job) -> Job {
     let mut job = job.clone();
     job.spec.data.carries_quotas = None;
+    job.spec.balance.moves_whole_tokens = None;
     (job.spec.balance.leaves_full_groups, job.spec.eval.fine_rows) = (None, None);
     if let Some(position) = &mut job.spec.data.position {
         (position.left_sources, position.remainders) = Default::default();

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::HostId;
+use trimtab_net::{Since, Traffic};
 
 use crate::{GenerationId, Report};
 
@@ -36,6 +37,8 @@ pub struct Pulse {
     pub sync: Duration,
     /// What it offers jobs now. That is less than it said at first while a killed process cannot end.
     pub memory_bytes: u64,
+    #[serde(with = "Since::<16>")]
+    pub traffic: Traffic,
 }
 
 /// How a host's work for a generation goes.
@@ -64,6 +67,9 @@ pub struct Vitals {
     pub round_trips: Vec<(usize, Duration)>,
     /// Its writes to the few hosts that keep its copies without training the job, and so have no such links.
     pub outside_writes: Vec<(HostId, Usage)>,
+    /// That process's own, which the host's [`Pulse`] does not count.
+    #[serde(with = "Since::<16>")]
+    pub traffic: Traffic,
 }
 
 /// From a host to the leader.

@@ -22,6 +22,33 @@ pub fn round_edges(positions: usize, rounds: usize) -> Vec<usize> {
         .collect()
 }
 
+/// Here an assignment that finds no room is still computed, so its group counts toward the limit. A token therefore leaves
+/// full groups only if all its choices then find room.
+fn reroute_within_limit(
+    scores_te: &[f32],
+    bias_e: &[f32],
+    limit: Option<GroupLimit>,
+    chosen_tk: &mut [u32],
+    room_e: &mut [u64],
+) -> u64 {
+    let Some(limit) = limit.filter(|it| it.leaves_full_groups && !chosen_tk.is_empty()) else {
+        return balance::reroute(scores_te, bias_e, limit, chosen_tk, room_e);
+    };
+    let top_k = chosen_tk.len() / (scores_te.len() / bias_e.len());
+    let of_token = |(scores_e, chosen_k): (&[f32], &mut [u32])| {
+        let (mut tried_k, mut left_e) = (chosen_k.to_vec(), room_e.to_vec());
+        let rerouted = balance::reroute(scores_e, bias_e, Some(limit), &mut tried_k, &mut left_e);
+        if tried_k.iter().any(|&expert| room_e[expert as usize] == 0) {
+            let staying = GroupLimit { leaves_full_groups: false, ..limit };
+            return balance::reroute(scores_e, bias_e, Some(staying), chosen_k, room_e);
+        }
+        chosen_k.copy_from_slice(&tried_k);
+        room_e.copy_from_slice(&left_e);
+        rerouted
+    };
+    scores_te.chunks(bias_e.len()).zip(chosen_tk.chunks_mut(top_k)).map(of_token).sum()
+}
+
 #[pyclass(module = "trimtab._native")]
 pub struct Controller {
     config: BalanceConfig,
@@ -59,7 +86,8 @@ impl Controller {
             groups,
             top_groups,
             ranks_by_best: false,
-            leaves_full_groups: true,
+            leaves_full_groups: config.leaves_full_groups != Some(false),
+            moves_whole_tokens: config.moves_whole_tokens != Some(false),
         });
         if group_limit.is_some_and(|limit| !limit.suits(experts, top_k)) {
             return Err(value_error("groups must have 2 or more experts each, and top_groups top_k in all"));
@@ -168,7 +196,7 @@ impl Controller {
             };
             let (mut room, limit) = (Vec::from_iter((0..experts).map(room)), self.shape.group_limit);
             self.unshared_counts[2 * experts] =
-                balance::reroute(scores.as_slice()?, self.steering.bias(), limit, &mut chosen, &mut room)
+                reroute_within_limit(scores.as_slice()?, self.steering.bias(), limit, &mut chosen, &mut room)
                     as i64;
         }
         chosen.iter().for_each(|&expert| self.unshared_counts[experts + expert as usize] += 1);

@@ -4,7 +4,7 @@
 //! added. What cannot be added, such as a speed, goes in a word of its host's own.
 
 use serde::{Deserialize, Serialize};
-use trimtab_balance::{Controller, LayerAssignments, LogRecord};
+use trimtab_balance::{Controller, LayerAssignments, StepLog};
 use trimtab_job::SourceRecord;
 use trimtab_model::MetricSums;
 use trimtab_net::collectives::Communicator;
@@ -16,7 +16,7 @@ use crate::batch::TokenChunk;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Accounts {
     pub layers: Vec<LayerAccounts>,
-    pub drop_log: Vec<LogRecord>,
+    pub drop_log: StepLog,
     /// By data source.
     pub sources: Vec<SourceRecord>,
     pub heldout: Vec<SourceLoss>,
@@ -116,7 +116,7 @@ impl Accounts {
             add_words(&mut sum.demand_se, demand_se);
             add_words(&mut sum.statistics, statistics);
         }
-        self.drop_log.extend(drop_log);
+        self.drop_log.merge(drop_log);
         for (sum, source) in self.sources.iter_mut().zip(sources) {
             sum.tokens += source.tokens;
             sum.dropped += source.dropped;

@@ -19,6 +19,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SetOnce, mpsc};
+use trimtab_job::placement::unsettled_bytes_max;
 use trimtab_model::{Directions, Weights};
 
 use crate::TrainError;
@@ -68,6 +69,8 @@ async fn run_ring(
     let (sent, watched_by_next, watched) = Default::default();
     let (ring, peers) = (Ring { batch, span, previous, next, sent, watched_by_next, watched }, &batch.peers);
     let (sizes, mut unsettled) = mpsc::unbounded_channel();
+    let room_kib = unsettled_bytes_max(batch.context.model()) >> 10;
+    let room = &Semaphore::new(room_kib);
     let send_own = async {
         let sizes = sizes;
         // By first token, the next message of each token chunk whose input is on its way.
@@ -85,7 +88,11 @@ async fn run_ring(
                         Unit::ExpertChunk { .. } => None,
                     };
                     let message = begun.unwrap_or_else(|| ring.begin(TO_SECOND));
-                    let _ = sizes.send((message.number, batch.samplings[span].bytes_of(&sample)));
+                    let size = batch.samplings[span].bytes_of(&sample);
+                    // Samples share their expert's weights while they wait here, but each that has left may have a copy.
+                    let kib = if sample.expert.is_some() { room_kib.min(size >> 10) } else { 0 };
+                    let _ =
+                        sizes.send((message.number, sample.unit, size, room.acquire_many(kib as u32).await));
                     ring.send(message, sample).await?;
                 }
                 Taken::End => break,
@@ -93,10 +100,11 @@ async fn run_ring(
         }
         ring.end(TO_SECOND)
     };
-    let note_one_settled = move |(number, size)| async move {
+    let note_one_settled = move |(number, unit, size, taken_room)| async move {
         peers.receive(next, Address::SampleSettled { span, number }).await?;
-        batch.context.keeper.iter().for_each(|keeper| keeper.lots.note_checked());
+        batch.context.keeper.iter().for_each(|keeper| keeper.lots.note_checked(unit));
         batch.samplings[span].unsettled_bytes.send_modify(|bytes| *bytes -= size);
+        drop(taken_room);
         Ok::<_, TrainError>(())
     };
     let note_settled = stream::poll_fn(move |context| unsettled.poll_recv(context))
@@ -294,10 +302,11 @@ impl Ring<'_> {
     /// played gives a result that differs.
     async fn compute(&self, input: Bytes, expert: Option<Arc<LoadedExpert>>) -> Result<u32, TrainError> {
         let Some(expert) = expert else { return self.play(stream::iter([input]).boxed()).await };
-        let context = self.batch.context;
+        let (context, step) = (self.batch.context, self.batch.step);
         let (engine, format, tamper) = (context.engine.clone(), context.format, context.checks.tamper);
-        let replay =
-            move |weights: &dyn Weights| Ok(expert_chunk::replay(&*engine, weights, format, tamper, &input)?);
+        let replay = move |weights: &dyn Weights| {
+            Ok(expert_chunk::replay(&*engine, weights, step, format, tamper, &input)?)
+        };
         let result = context
             .pool
             .run(task(Priority::WhenIdle), move || expert.weights.with_weights(Directions::Both, replay))

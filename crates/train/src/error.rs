@@ -105,5 +105,5 @@ impl From<EngineError> for TaskError {
 }
 
 pub(crate) fn garbled(from: usize) -> TrainError {
-    TrainError::Refused(format!("rank {from} sent something other than what the counts announced"))
+    TrainError::Refused(format!("what rank {from} sent is damaged, or is not what the counts announced"))
 }

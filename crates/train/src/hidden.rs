@@ -1,6 +1,8 @@
 //! Hidden states on their way from the token holders of one span to those of the next, and their gradient on its way back.
 //!
-//! Invariant: they travel as exact `f32`, so where a pipeline is cut cannot change a bit.
+//! Invariants:
+//! - They travel as exact `f32`, so where a pipeline is cut cannot change a bit.
+//! - Something comes back in an evaluation too, so no stage is ever ahead by more than the microbatches in flight.
 
 use std::ops::Range;
 
@@ -44,6 +46,18 @@ impl Boundary<'_> {
         };
         let partners = Vec::from_iter(self.partners_in(from));
         Ok(try_join_all(partners.into_iter().map(receive)).await?.concat())
+    }
+
+    /// In an evaluation, tells the hosts below that the head has scored the holder's chunks.
+    pub fn report_scored(&self) -> Result<(), TrainError> {
+        self.send(Direction::Backward, Vec::new())
+    }
+
+    /// Waits for the same from the hosts above.
+    pub async fn wait_until_scored(&self) -> Result<(), TrainError> {
+        let (address, [from, _]) = self.crossing(Direction::Backward);
+        let ranks = Vec::from_iter(self.partners_in(from).map(|(rank, _)| rank));
+        try_join_all(ranks.into_iter().map(|rank| self.batch.peers.receive(rank, address))).await.map(drop)
     }
 
     /// The message's address, the layer that it leaves, and the layer that it goes to.

@@ -78,7 +78,7 @@ impl Trainer {
             context.pool.progress.begin(step, turns * layers.count(), parallelism.pipeline_stages > 1);
         }
         let token_holders = TokenHolders::new(&layout, &schedule, &context.holders, &self.speeds, lanes);
-        let leeways = leeways(context, &schedule, &token_holders);
+        let leeways = leeways(context, &schedule, &token_holders, training.is_some());
         let empty = self.empty_accounts(training.is_some(), set);
         let batch = Batch {
             context,

@@ -102,6 +102,12 @@ pub fn check_step(
         figures.spilled = reports.iter().filter_map(|report| report.spilled.get(layer)).sum();
         figures.host_load = by_name(host_ids, host_loads(&reports, &room, layer));
     }
+    for (id, report) in host_ids.iter().zip(&reports) {
+        let inherited = record.layers.iter().zip(&report.loads).map(|(it, own)| it.host_load[id] - own);
+        if inherited.clone().any(|rows| rows > 0) {
+            record.inherited_load.insert(id.clone(), inherited.collect());
+        }
+    }
     check_replicas(host_ids, &Vec::from_iter(reports.iter().map(|report| report.replica_hash)))?;
     if let Some((_, tensor)) = reports.iter().filter_map(|report| report.not_finite.clone()).min() {
         return Err(TrainError::Diverged { step, tensor });

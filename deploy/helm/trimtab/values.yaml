@@ -19,7 +19,8 @@ hosts:
   storageClassName: ""
   # `required` puts at most one host on a node. Copies of a checkpoint go to different nodes either way.
   antiAffinity: preferred
-  # Lets hosts make the namespaces that isolate a job's own code. Without it only administrators may submit code.
+  # Lets hosts make the namespaces that isolate a job's own code. Without it only administrators may submit code,
+  # and `extraArgs` must have `--allow-unconfined-code`.
   # It needs user namespaces for pods, and a namespace whose policy allows unconfined seccomp and AppArmor profiles.
   # That is why it is off. There is no gain to measure. Turn it on if other users bring their own models. See
   # journal/decisions/pytorch/sandbox.md.

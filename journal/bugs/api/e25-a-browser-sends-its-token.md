@@ -6,8 +6,14 @@
 
 **Cause.** Over plain HTTP a browser cannot tell two listeners on one port apart.
 
-**Fix.** None, so it is a known issue. No check in the page can help, since a reload runs the listener's own script with access to the tab's storage. Only TLS does, and [browsers warn of a local pool's certificate](../../decisions/api/tokens-only-over-tls.md).
+**Fix.** Over plain HTTP the page sends its token once, for a [ticket](../../../crates/pool/src/server/dashboard/tickets.rs), which is the token encrypted with a key of that server's process. It stores and sends only the ticket, which is worth nothing once the port is free.
+The token stays in the page's memory, where the script of a reloaded page cannot reach it. After a restart the page sends it again, but only once the server has answered a challenge with a key that belongs to this pool and this address.
 
-**Test.** `test_whoever_takes_the_port_of_a_server_gets_no_token_from_an_open_page`, which is expected to fail.
+**Test.** `test_whoever_takes_the_port_of_a_server_gets_no_token_from_an_open_page` and `test_nor_from_a_page_that_is_reloaded`.
 
-**Cost.** None.
+**Cost.** A page that was reloaded since its user signed in asks for the token again when its server restarts. A proxy that speaks plain HTTP to the browser must keep it on one server.
+
+**What remains.** Whoever signs in, or runs `curl`, while another account has the port gives it the token. That account serves the page, so no code of ours is involved. Only TLS helps there, and [browsers warn of a local pool's certificate](../../decisions/api/tokens-only-over-tls.md).
+`test_whoever_takes_the_port_of_a_server_gets_no_token_from_a_user_who_signs_in` is expected to fail. Whoever takes the port of a tunnel gets a ticket, with which they can read until the server restarts.
+
+**On the way.** An earlier attempt concluded that no check in the page can help, since a reload runs the listener's script with access to the tab's storage. That holds only if the storage has the token.

@@ -1,6 +1,6 @@
 # N546: deleted jobs and revoked tokens keep their room in the store for good
 
-**Open.** No data is lost and no job stops, but a pool can be used up, so that it takes no new job or user.
+**Open for jobs, and [fixed for tokens](../store/e38-revoked-tokens.md).** No data is lost and no job stops, but a pool can be used up, so that it takes no new job.
 
 **How it showed.** The author found it by reading, while adding up [the store's budget](n540-n541-n542-a-budget-for-the-store.md). A deleted job's record had 2.2 kB on a real pool, which counts as 4.3 KiB.
 By calculation, a user's share holds about 30,000 of those, and the pool's 180,000. The register holds about 5,400 revoked tokens. Before the budget, the same growth ended in a full store.
@@ -23,4 +23,4 @@ Dropping the store's record in favour of that list was worked through, and not b
 The list also lacks the owner and the time of submission, by which a deleted job is told from a rival with its id. All three would have to change together, in the code that detects a lost store.
 That is possible, but a mistake there loses data, whereas this bug refuses a request.
 
-**Tests.** `a_user_who_has_deleted_all_their_jobs_may_submit_another` and `a_pool_that_has_revoked_all_its_tokens_may_issue_another` are expected to fail.
+**Test.** `a_user_who_has_deleted_all_their_jobs_may_submit_another` is expected to fail.

@@ -69,4 +69,8 @@
 | [AR21](ar21-a-killed-prune-leaves-a-damaged-index.md) | A killed prune could leave only the damaged copy of an index. |
 | [AR6, AR7, E31](ar6-ar7-e31-verify-waits-for-a-frozen-process.md) | `verify` waited for a frozen host or recomputation. |
 | [OP2, OP9](op2-op9-a-job-that-old-hosts-cannot-read.md) | Hosts of the earlier release got a job that they could not read. |
-| [LA1, LA2](la1-la2-restores-that-were-no-longer-refused.md) | Two restores were no longer refused, and the first is still open. |
+| [LA1, LA2](la1-la2-restores-that-were-no-longer-refused.md) | Two restores were no longer refused. |
+| [UK3, UK4](uk3-uk4-restores-under-a-used-id.md) | A restore ignored its index, and could not put back a renamed manifest. |
+| [E40](e40-files-that-fit-on-too-few-disks.md) | A restore whose files fitted on too few disks failed only after it had written some. |
+| [KP5](kp5-a-muon-jobs-earlier-arithmetic.md) | `restore --job-file` refused the file of an earlier job with Muon. |
+| [WD3](wd3-a-manifest-of-a-kept-step.md) | A job that was restored at a kept step cannot get its manifest back (open). |

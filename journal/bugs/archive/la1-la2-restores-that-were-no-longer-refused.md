@@ -1,4 +1,4 @@
-# LA1, LA2. Two restores were no longer refused, and the first is still open
+# LA1, LA2. Two restores were no longer refused
 
 **Found by** an independent tester of the fixes to the archive, a model. `a_restore_that_a_draining_host_prevents_says_so` found LA2 too.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `is_as_restored` takes another request for a repeat. The fix of BK3 left draining hosts out of the fewest copies, for restores as well as for submissions.
 
-**Fix.** A restore counts draining hosts again. LA1 needs the job to record whether its restore named a step, which has not been tried.
+**Fix.** A restore counts draining hosts again. A job records whether a restore of the newest step added it, and only then is a plain restore a repeat.
 
-**Test.** That test, and the expected failure `a_plain_restore_is_no_repeat_of_one_that_named_a_step`.
+**Test.** That test, and `a_plain_restore_is_no_repeat_of_one_that_named_a_step`.
 
 **Cost.** None was measured.

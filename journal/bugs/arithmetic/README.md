@@ -16,3 +16,7 @@
 | [T8](t8-stale-scales.md) | After the gradient had fallen, old scales inflated its norm. |
 | [MD9](md9-an-evaluation-with-rounded-rows.md) | A trained model's held-out loss was not that of its export. |
 | [E17](e17-muon-and-the-sampled-head.md) | The default arithmetic put Muon's update outside our tolerance. |
+| [E11, E12, E13](e11-e12-e13-unchecked-arithmetic.md) | Arithmetic outside the integer products, and values that waited, had no check. |
+| [E19](e19-samples-that-a-loss-leaves-unchecked.md) | Losses lowered the share of work that was checked. |
+| [E12](e12-errors-that-repeat-outside-the-units.md) | An update or a choice of experts that was always wrong passed every check. |
+| [E13](e13-errors-that-cancel.md) | Wrong multiplications that cancelled passed a product's checksum. |

@@ -19,4 +19,4 @@
 
 **Cost.** Such jobs lose all that the [sampled head](../../decisions/arithmetic/sampled-head.md) and [bytes](../../decisions/arithmetic/products-of-bytes.md) had gained in speed. That was not measured again.
 
-**Not done.** The study of loss has not been run at this width, so AdamW's default still rests on a narrower model.
+**AdamW keeps the default.** [Three paired seeds at this width](../../decisions/arithmetic/loss-of-cheaper-arithmetic.md#at-a-width-that-gets-the-default) cost 0.07 ± 0.18% of held-out loss, against a limit of 0.3%.

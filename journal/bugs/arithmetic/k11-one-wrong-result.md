@@ -1,6 +1,6 @@
 # K11: a processor that computes wrongly can get a wrong step saved
 
-**This is open** outside the integer products, which [have checksums](../../decisions/arithmetic/checked-products.md). One unit of work in 64 is computed twice, so a single wrong result is nearly always saved. [The integrity page](../../../docs/operations/integrity.md#what-is-not-caught) lists what escapes.
+**This is open** for what neither [checksums](../../decisions/arithmetic/checked-products.md) nor [second runs](e11-e12-e13-unchecked-arithmetic.md) reach. One unit of work in 64 is computed on another host, so a single such error is nearly always saved. [The integrity page](../../../docs/operations/integrity.md#what-is-not-caught) lists what escapes.
 
 No check can close it, since two hosts may share an error. Computing every unit twice would narrow it, at half the goodput, so sampling stays the default.
 

@@ -17,3 +17,10 @@
 | [Y16](y16-steer-after-saving.md) | `steer` did not go on exactly after saving. |
 | [Y17](y17-projected-vector.md) | `project_routers` projected the wrong vector. |
 | [SP6](sp6-choices-kept-each-other-in-a-full-group.md) | With groups of experts, assignments were dropped while many experts had room. |
+| [SU17](su17-drop-records-filled-the-memory.md) | An unsteered job was admitted, and failed for the memory of its drop records. |
+| [SP2, SP4, SP5](sp2-sp4-sp5-hosts-had-no-ceiling.md) | Within a layer, some hosts had no ceiling. |
+| [SP3](sp3-cuts-ignored-drops.md) | A pipeline's cuts ignored what its layers dropped. |
+| [RN23](rn23-a-ramp-was-planned-once.md) | A ramp's smallest batch limited the groups of the whole job. |
+| [E48, E62, E66](e48-e62-e66-load-was-judged-loosely.md) | The load was judged more loosely than it is promised. |
+| [KN9](kn9-a-router-ignored-a-key.md) | `Router` accepted `leaves_full_groups` and ignored it. |
+| [KN9, the rest](kn9-kernels-rerouted-otherwise.md) | With groups, the Triton kernels rerouted otherwise than the CPU, which could pass the limit on groups. |

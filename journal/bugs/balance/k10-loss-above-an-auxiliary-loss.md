@@ -48,3 +48,21 @@ It helps none of them, and costs the reference job some loss, so it cannot be th
 **Test.** We looked for a job that shows the gap in seconds, with three seeds and two weights of the rival each. Seven shapes of 100 to 300 steps on this journal's text, six of them top-1, were within 0.3% of the better rival.
 A top-1 job of 400 steps at rate 0.01 on Python's library was 0.4% above it, which is less than its seeds differ. So the case `K10` in `audit/known_issues/` trains nothing.
 It judges the newest runs in `bench/records/accuracy.jsonl`, and fails while a job there is over 1% above its best rival.
+
+## A large batch does not close the gap (E50)
+
+`top-1-large-batch` is `top-1-fast`, the job with the worst gap, with 131,072 tokens a step in place of 16,384. These are its held-out losses under `79db17ff`.
+
+| Rule | Seed 1 | Seed 2 | Seed 3 | Hottest expert, in shares |
+|---|---|---|---|---|
+| `steer` | 1.4614 | 1.4937 | 1.3966 | 3.7 |
+| `aux=0.3`, with a plain router | 1.3719 | 1.3937 | 1.4215 | 80 |
+| `aux=0.1`, with a plain router | 1.4620 | | | 84 |
+| `steer`, with a plain router | 1.6518 | 1.6625 | 1.5914 | 7.1 |
+
+A plain router has `model.router_projection=false` and `model.gate_scale=1`. `steer` is **4.0% ± 2.9 above the rival,** where it was 3.1% ± 0.7 with the small batch.
+The defaults of the router do not cause that, since `steer` is 13% worse without them.
+
+Three seeds that differ in sign cannot tell this gap from none. The rival's weight was tuned at the small batch, its second weight has one seed, and the rate was not tuned for either.
+The model has two layers of width 64, and saw 52 million bytes of code. No fix follows from this, so the issue stays open.
+`bench/accuracy_study.py --records bench/records/accuracy-large-batch.jsonl` prints the table, and with `--jobs top-1-large-batch` adds runs of about 15 core-minutes each.

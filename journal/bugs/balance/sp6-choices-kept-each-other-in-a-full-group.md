@@ -12,4 +12,6 @@
 
 **Cost.** New jobs with such groups have other bits.
 
-**Not done.** A choice that has found room still binds its token. To drop nothing then, rerouting would have to move an assignment that fits, or break the model's limit on groups, and both are promised too. That rest is a known issue.
+**The rest.** A choice that had found room still bound its token. With `balance.moves_whole_tokens`, which new jobs get too, it moves if that lets the token keep all its choices.
+It is a second key so that jobs with only the first keep their bits. The Python package's routers have both rules. An expert that has room can now lose an assignment, which is logged as rerouted.
+The tests are `nothing_is_dropped_while_another_group_has_room` and `a_token_loses_a_choice_only_if_no_allowed_groups_have_room_for_all`. What is still dropped fits in no groups that the model allows.

@@ -59,3 +59,14 @@ The earlier losses of jobs 31 and 149 did not show again, and the gain reroutes 
 
 **What is left to try.** More seeds are all that is left for prompt counts: a standard error of 0.25% needs about 80 of job 31, and about 1,000 of job 97. Taking the gain would need a new key or a new version of the arithmetic.
 We know of nothing for `balance.slices = 1`. The golden jobs of `late_counts_and_tiny_gradients` now hold the bits of late counts.
+
+**More dither within the step for only the experts that burst did not cure it either (E51).** In a trial build, an expert whose load in a round passed 1.25 shares by more than chance had three times the noise for the rest of its group's step.
+The noise was shifted so that it drew about as many tokens as before. The job was that of the case `T5`, with its own seed and then seeds 1 to 5.
+
+| | Swinging experts | Experts that reached 3 shares | Mean held-out loss |
+|---|---|---|---|
+| Without | 1, 1, 0, 1, 1, 1 | 80 to 106 | 3.935 |
+| With | 0, 0, 1, 0, 2, 0 | 72 to 85 | 3.934 |
+
+The case would have passed, but by luck: a swing needs only that one of those experts also draws one assignment or none in another step. On the first seed, ten times the noise left 74 such experts, and watching for bursts from the start left 65.
+None was taken, since each would need a new key and give new jobs other bits.

@@ -68,3 +68,20 @@
 | [CT12](ct12-a-pandas-table-beside-a-script.md) | A table of pandas beside a script was trained as raw JSON. |
 | [CT10](ct10-the-report-of-a-job-with-many-phases.md) | `Batches` of an older job's report gave other tokens. |
 | [JB1, JB4, JB6](jb1-jb4-jb6-what-the-fixes-of-binding-left.md) | Three fixes of binding each left a case. |
+| [Without an id](a-class-by-the-repositorys-name.md) | A tokenizer on the hub got another class than transformers takes for its name. |
+| [EX18 again](ex18-calls-under-another-role.md) | Turns with the role `function_call` or `agent` had no loss. |
+| [E22](e22-data-of-earlier-releases.md) | Data that an earlier release prepared wrongly was trained on in silence. |
+| [PR1, PR2](pr1-pr2-a-side-file-as-the-corpus.md) | A small side file took the place of the corpus. |
+| [KN2, KN3](kn2-kn3-a-table-in-one-object.md) | A table in one JSON object was told by sizes. |
+| [KN6](kn6-nanoseconds-from-parquet.md) | A time in nanoseconds from Parquet was trained as an integer. |
+| [KN5](kn5-an-end-of-text-within-a-document.md) | Text after a spelled end-of-text token began a new document. |
+| [KN8](kn8-another-padding-token.md) | A repeated `data prepare` ignored a new padding token. |
+| [IN4, IN5](in4-in5-tables-and-documents-in-one-object.md) | A table in one JSON object was trained as text, and small documents were refused as tables. |
+| [IN6](in6-an-unused-nan-in-parquet.md) | A NaN that no template reads had conversations from Parquet refused. |
+| [A lead](a-delta-tables-removed-files.md) | A Delta table's removed files were trained on. |
+| [A lead](a-cached-manifest-of-another-data-set.md) | An export took the padding token of another data set on S3. |
+| [A lead](a-cut-beside-a-normalized-end-of-text.md) | A cut beside a normalized end-of-text token changed a few tokens. |
+| [TR2](tr2-a-decimal-that-a-template-tests.md) | A decimal from Parquet was always true in a template. |
+| [TR3](tr3-a-delta-tables-missing-file.md) | A Delta table that lacks a data file was prepared. |
+| [Without an id](removed-files-of-partitions-and-other-tables.md) | The removed files of a Delta partition, and of Iceberg and Hudi tables, were trained on. |
+| [IN4 again](in4-many-small-tables.md) | Five or more small JSON tables were read as text (partly open). |

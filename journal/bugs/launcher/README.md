@@ -39,3 +39,12 @@
 | [UP6](up6-a-copy-at-its-originals-port.md) | A copy of a pool took its original's port. |
 | [TL15, TL16](tl15-tl16-an-old-token-and-no-python.md) | The listing had an old token, and the manual confused two flags. |
 | [OP5](op5-a-stop-without-the-supervisor.md) | A stop without a new supervisor saved nothing. |
+| [UP3, NT1](up3-nt1-growing-a-shrunk-pool.md) | Growing a pool that was once shrunk restarted every process. |
+| [UK1](uk1-going-back-to-the-last-release.md) | The last release opened a newer pool, and called its jobs lost. |
+| [CA1](ca1-slurm-signals-twice.md) | Under Slurm, a time limit or a preemption ended a host at once. |
+| [CA2](ca2-stable-hosts-on-a-late-spot-node.md) | On Ray, stable hosts were placed on a spot node that joined while they waited. |
+| [CA3, CA7](ca3-ca7-a-host-away-from-its-disk.md) | On Slurm, a host did not return to the machine with its disk. |
+| [CA4](ca4-the-memory-of-a-slurm-step.md) | A host on Slurm offered the whole machine's memory. |
+| [CA11](ca11-a-spot-host-takes-a-stable-hosts-room.md) | On Slurm, a waiting spot host took a restarting stable host's machine. |
+| [WD6](wd6-a-step-keeps-a-stable-hosts-room.md) | A Slurm step of spot hosts keeps a stable host's room (open). |
+| [WD7](wd7-an-uneven-steps-memory.md) | Hosts of an unevenly placed Slurm step offer too little memory (open). |

@@ -31,3 +31,18 @@
 | [MD11](md11-infinity-in-a-config.md) | A `config.json` with `Infinity` was refused. |
 | [MD12](md12-a-rope-that-follows-the-length.md) | The advised engine refused `longrope` and `dynamic` too. |
 | [EX20](ex20-stacked-experts.md) | A folder with stacked experts was refused as incomplete. |
+| [MD8 again](md8-an-adapter-of-rounded-weights.md) | A job that had rounded its frozen weights still exported an adapter. |
+| [MD8 in exports](md8-routers-in-a-bf16-export.md) | `--dtype bf16` rounded the routers. |
+| [E22](e22-settings-of-earlier-jobs.md) | An earlier job's export lacked the settings of its folder. |
+| [CL10 again](cl10-files-that-were-cached-cut.md) | Files that an earlier release had cut short stayed in the cache. |
+| [PR4](pr4-loading-an-odd-width.md) | `Job.load` gave a model that could not run. |
+| [KN1, KN4](kn1-kn4-the-hub-offline.md) | Offline, a model lost its tokenizer, and a saved job was refused. |
+| [KN7](kn7-the-side-of-padding.md) | An upcycled or exported Llama tokenizer padded on the other side. |
+| [E23](e23-one-ernie-shape.md) | One random ERNIE missed its tolerance, by rounding alone. |
+| [MD8 in saved jobs](md8-a-saved-jobs-adapter-was-refused.md) | An adapter that an earlier release had trained could no longer be exported. |
+| [IN7](in7-padding-of-an-overruled-class.md) | An upcycled DeepSeek-R1-Distill-Llama padded on the other side. |
+| [IN8](in8-offline-without-further-templates.md) | Offline, a model that `1e2aad9c` had cached served no new job. |
+| [IN9](in9-an-edited-template.md) | A cached template whose end its user had deleted was overwritten. |
+| [IN10](in10-the-settings-of-another-model.md) | An early job's export took the settings of another model. |
+| [KP3](kp3-an-export-in-bf16-made-again.md) | A step's export in bf16 has other weights than `1e2aad9c` gave it. |
+| [CA9](ca9-a-forks-rounded-base.md) | The export of a fork's adapters did not see that its base was rounded. |

@@ -10,4 +10,4 @@
 
 **Test.** `a_download_goes_on_after_a_cut_in_a_reply_without_a_length` and `test_a_fetch_outlasts_a_fault`.
 
-**Cost.** Weights from the hub are read once more. Files that are cached already are not checked.
+**Cost.** Weights from the hub are read once more. Files that were cached already are [checked apart](cl10-files-that-were-cached-cut.md).

@@ -10,4 +10,4 @@
 
 **Test.** `test_an_adapter_with_a_base_that_is_finer_than_bfloat16_is_the_merged_model`.
 
-**Cost.** With adapters, a base in f32 or f16 takes twice the memory and disk. Saved jobs keep their rounded weights. `--dtype bf16` still rounds routers, as `model.bfloat16()` does.
+**Cost.** With adapters, a base in f32 or f16 takes twice the memory and disk. Saved jobs keep their rounded weights.

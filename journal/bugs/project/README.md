@@ -9,3 +9,6 @@
 | [N480](n480-the-benchmark-of-a-long-history.md) | The benchmark of a long history waited for ever. |
 | [CI2](ci2-the-quickstarts-data.md) | The tests failed after the quickstart. |
 | [CI3, CI4](ci3-ci4-fixed-work-in-a-fixed-time.md) | Two tests demanded a fixed amount of work in a fixed time. |
+| [Equal files](a-test-of-equal-files-raced-its-submission.md) | A simulated test depended on which of two steps ended first. |
+| [A test](the-dashboards-500-steps.md) | The dashboard's tests demanded 500 steps in a fixed time. |
+| [Two tests](two-tests-that-failed-a-full-run.md) | One had an outdated expectation, and one read the previous page. |

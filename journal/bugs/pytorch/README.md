@@ -68,9 +68,18 @@
 | [Y19](y19-writes-that-are-not-recorded.md) | In a large model, `torch._foreach_mul_` on the experts was lost. |
 | [Y20](y20-terms-under-a-mask.md) | On chat data, a term of `add_loss` was trained with other weights than it was reported with. |
 | [CN1, CN2, CN3](cn1-cn2-cn3-tables-for-a-model.md) | Settings changed the tables that `model()` gets. |
-| [E28](e28-memory-of-no-process.md) | A job's code can hold memory that is not measured. |
+| [E28](e28-memory-of-no-process.md) | A job's code could hold memory that was not measured. |
 | [PT1, E14](pt1-e14-passes-shared-global-variables.md) | Passes read each other's global variables, and wrong steps were saved. |
 | [PT2, PT4, PT5](pt2-pt4-pt5-absorbing-with-an-own-optimizer.md) | Absorbing the bias took no notice of the user's optimizer. |
 | [PT3](pt3-a-fork-without-a-trial.md) | A fork that added a capacity gave tokens the gate of another expert. |
 | [E16](e16-a-bias-that-transformers-skips.md) | Stock transformers routed an export without its bias. |
-| [E30](e30-unconfined-code-of-an-administrator.md) | Without bubblewrap, an administrator's code runs unconfined. |
+| [E30](e30-unconfined-code-of-an-administrator.md) | Without bubblewrap, an administrator's code ran unconfined. |
+| [E45](e45-a-restart-waits-for-a-spare.md) | After a fault, a PyTorch job waited for a spare host to build its model. |
+| [JB5](jb5-experts-and-a-global-schedule.md) | A saved job whose experts read a global schedule could not go on. |
+| [E15](e15-mixing-among-many-sequences.md) | Mixing that needs many sequences, or rare data, was not seen. |
+| [E39](e39-sound-models-that-are-refused.md) | Sound models were refused for a hook, a variable or a second `topk`. |
+| [IN1, IN2, IN3, IN11](in1-in2-in3-in11-variables-of-experts.md) | Experts still got other global variables than in plain PyTorch. |
+| [CA5](ca5-torchtitans-conversion.md) | torchtitan could not convert a steered DeepSeek-V3. |
+| [CA6](ca6-a-peft-adapter-lacks-the-bias.md) | A PEFT adapter of a steered model lacks the bias. |
+| [CA10](ca10-megatrons-groups-by-logits.md) | In Megatron-Core, `steer` changed the choice of groups at a bias of zero. |
+| [TR1](tr1-a-late-schedule-of-experts.md) | A late schedule that experts read was silently ignored. |

@@ -1,13 +1,15 @@
-# E28. A job's code can hold memory that is not measured
+# E28. A job's code could hold memory that was not measured (narrowed)
 
 **Found by** the project's own notes.
 
 **How it showed.** In a sandbox with a limit of 256 MiB, a script held 512 MiB of shared pages that it had dropped from its page tables.
 
-**Cause.** The host adds up what `/proc` shows for each process.
+**Cause.** The host added up only the pages that `/proc` shows for each process.
 
-**Fix.** None, so it is a known issue. A host already gives each job a cgroup if one is delegated to it. Without one, forbidding shared mappings would refuse sound programs and still leave the buffers of sockets and pipes.
+**Fix.** Twice a second, it also adds up the memory behind the processes' shared mappings, each once. The kernel tells only root how much of that is in use, so other hosts count the whole mapping.
 
-**Test.** `shared_pages_that_are_no_longer_mapped_count_toward_the_limit`, which is expected to fail.
+**What is left.** The buffers of sockets and pipes belong to the kernel, and a host that is not root misses the end of a mapping that has been cut short. Only a cgroup counts those. A host already gives each job one if it has been delegated one, and otherwise has no right to make one.
 
-**Cost.** None.
+**Test.** `shared_pages_that_are_no_longer_mapped_count_toward_the_limit`. `the_buffers_of_sockets_count_toward_the_limit` is expected to fail.
+
+**Cost.** The host reads each process's `maps` twice a second, which was not timed. Without root, a shared mapping counts even where it was never written.

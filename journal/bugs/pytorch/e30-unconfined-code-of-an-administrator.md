@@ -1,13 +1,13 @@
-# E30. Without bubblewrap, an administrator's code runs unconfined
+# E30. Without bubblewrap, an administrator's code ran unconfined
 
 **Found by** the project's own notes.
 
-**How it showed.** It did not show as a fault. The guide to security documents it, and a pool trusts its administrators.
+**How it showed.** A host without `bwrap` trained an administrator's job with its own rights, and said so only in its log. So did one whose sandbox had stopped working after its start.
 
-**Cause.** A host without a sandbox accepts code that an administrator has submitted.
+**Cause.** A host took an administrator's trust in the code for its operator's consent.
 
-**Fix.** None. By a reading of the code, no other user's code gains that trust through a fork or a restore. A flag for it would stop `trimtab run` with one's own model in every default container, and would keep no user out.
+**Fix.** It now needs `--allow-unconfined-code`. Otherwise it is left out of the job, with that reason. The launcher passes the flag, since its hosts run as the pool's administrator, and `trimtab run` must work in a default container. The trial in `submit` likewise runs with its user's own rights if it has no sandbox.
 
-**Test.** `test_unsuitable_hosts_are_left_out_with_the_reason` shows that such a host gets no other user's job.
+**Test.** `test_an_administrators_code_runs_without_a_sandbox_only_if_its_host_allows_that`.
 
-**Cost.** None.
+**Cost.** A pool in default containers, as with the Helm chart, must add the flag for its PyTorch jobs to go on. The changelog says so.

@@ -10,7 +10,7 @@
 
 An independent tester of jobs, a model, then found JB2: experts silently missed a global switch that a pass set around their call and put back. The guard now tries the experts whenever a variable differs at their call, as `test_a_global_switch_around_the_experts_is_stopped` shows.
 
-In JB5, a saved job's experts read a global schedule through a function, and got a stale value. The same check stops that job in its first pass, as `test_a_saved_job_whose_experts_read_a_global_schedule_is_stopped` shows. It cannot go on, since it was right only while every worker ran a pass before its experts.
+They also found [JB5](jb5-experts-and-a-global-schedule.md).
 
 **Test.** `test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned`.
 

@@ -93,3 +93,19 @@
 | [OP7](op7-a-second-copy-for-a-spot-host.md) | A job on the only stable host stalled after a spot host had come and gone. |
 | [E60](e60-the-rack-with-the-majority.md) | No test showed that steps outlive the rack with the majority. |
 | [BK1 to BK8](bk1-bk8-what-the-fixes-to-hand-overs-broke.md) | The fixes to hand-overs and second copies broke other cases, and left some. |
+| [BK5](bk5-a-restart-of-the-only-server.md) | A restart of the only server ended all hand-overs. |
+| [BK7](bk7-a-step-left-on-a-spot-host.md) | A step was committed on a stable host with a notice and on a spot host. |
+| [BK8](bk8-a-save-took-the-links-of-a-hand-over.md) | A save that could not succeed took the links that the saved step needed. |
+| [SV8](sv8-frozen-weights-were-stored-again.md) | Frozen weights were stored again after changes of hosts. |
+| [A deleted job](a-deleted-job-held-up-a-drain.md) | A deleted job kept one host of two draining for good. |
+| [BK6](bk6-the-only-voter-dies.md) | The death of the only host that is not drained stops the pool (not fixed). |
+| [E35](e35-a-successors-links-are-reset.md) | A hand-over was untested against resets, and was given up during an overdue step. |
+| [E34](e34-a-fork-did-not-name-the-absent-host.md) | A fork that lacked a host named only a file. |
+| [E52](e52-spot-hosts-that-keep-vanishing.md) | A job whose spot hosts kept vanishing saved nothing, and a planned change stalls a job on narrow links. |
+| [SZ1, E53](sz1-e53-loading-beside-repair.md) | Loading and repair shared the one link to a lost host's state (partly open). |
+| [PR3](pr3-verify-and-the-submission.md) | `verify` never read a job's submission. |
+| [NT2](nt2-earlier-hosts-report-no-bytes.md) | During a rolling upgrade, an ample notice discarded unsaved steps. |
+| [NT3](nt3-an-older-step-went-first.md) | One job's older step was handed over before another's only stable copy. |
+| [LG1](lg1-forks-in-a-hand-over.md) | A hand-over sent the state of forks once for each, and lost most of them. |
+| [LG4](lg4-whole-forms-in-a-hand-over.md) | A hand-over sent a paused job's step twice, and lost another job. |
+| [LG5](lg5-a-notice-during-a-drain.md) | A drain before a notice lost a job that the notice alone saved. |

@@ -6,9 +6,9 @@
 
 **Fix.** Kept steps go before unsaved ones, and nothing less urgent is sent beside any last copy. A job whose saved step fits on no staying host does not wait. Admission leaves out draining hosts, and the second copy needs room for four steps.
 
-**Test.** `kept_steps_are_handed_over_before_a_step_that_is_not_saved_yet` and `a_full_disk_elsewhere_costs_partners_that_restart_no_finished_step` in `crates/chaos/tests/departures.rs`. They were not run without the fix. BK3 and BK4 have only the tester's cases.
+**Test.** `kept_steps_are_handed_over_before_a_step_that_is_not_saved_yet` and `a_full_disk_elsewhere_costs_partners_that_restart_no_finished_step` in `crates/chaos/tests/departures.rs`. They were not run without the fix. BK3 has `a_second_host_can_be_drained_again_once_the_job_is_submitted_with_one_copy`, and BK4 has `a_host_without_room_for_a_job_is_no_reason_for_a_second_copy`.
 
 **Cost.** Partners that leave together lose their unsaved steps if their kept steps take over a quarter of the notice to send.
 
-**What is left.** There was no time for a restart of the only server (BK5), a step that is left on a spot host (BK7), or a state that needs nearly all of the notice (BK8). They are among the known issues, where BK7 has no test.
-The last stable host that is not drained votes alone, so its death stops the pool (BK6). That stays, since otherwise stopping the drained hosts would.
+**What is left.** [BK5](bk5-a-restart-of-the-only-server.md), [BK7](bk7-a-step-left-on-a-spot-host.md) and [BK8](bk8-a-save-took-the-links-of-a-hand-over.md) were fixed later.
+[BK6](bk6-the-only-voter-dies.md) cannot be fixed.

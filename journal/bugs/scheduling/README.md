@@ -63,5 +63,26 @@
 | [SV7, OR10, OR8, OR9, OR22](sv7-or10-or8-or9-or22-the-hosts-for-copies.md) | Each part had its own idea of the hosts that a job needs for its copies. |
 | [SV9](sv9-waiting-for-room-that-is-there.md) | After a pause, a job waited for disk space that it had. |
 | [SV10](sv10-kept-out-by-its-own-leftovers.md) | The leftovers of a first save kept their job from starting. |
-| [OR18, OR20, SU1](or18-or20-su1-waits-that-remain.md) | Three waits that only an administrator can end (open). |
 | [CI5](own-code-that-loops-on-one-host.md) | A job whose own code looped on one host at a time never failed. |
+| [OR18](or18-a-leader-that-cannot-call-the-hosts.md) | A leader that could not call the hosts kept its lease. |
+| [SU1](su1-most-disks-full.md) | With most disks full, an unfinished job could be neither cancelled nor deleted. |
+| [OR20](or20-one-host-of-two.md) | One host of two shows no running job if the server died with the other (open). |
+| [SZ2](sz2-links-that-the-job-fills.md) | Sound hosts were set aside one after another for links that the job itself filled. |
+| [SP7](sp7-the-host-with-the-head.md) | The sound host with a pipeline's head was set aside as slow. |
+| [E36](e36-a-first-step-behind-a-narrow-link.md) | A job on two hosts kept a narrow link, and did not say why it saved nothing. |
+| [E49](e49-all-processors-slow-down.md) | A slight delay was blamed when all processors slowed down. |
+| [E46](e46-a-capped-link.md) | A capped link passed a test that no sound link could finish either. |
+| [E43, E44, E47](e43-e44-e47-seeds-that-miss-limits.md) | Seeds missed their limits of time, and nothing told them from hangs (partly open). |
+| [SN1](sn1-a-narrow-link-between-two-racks.md) | A job on two machines keeps its narrow link in a pool of two racks (open). |
+| [SN2](sn2-the-memory-of-a-second-softmax.md) | An admitted job with long sequences failed for memory. |
+| [Repeated steps](steps-repeated-after-a-submission.md) | A submission with other settings repeats more than two steps (open). |
+| [Slow beside dead](a-slow-link-beside-dead-ones.md) | A slow link beside dead ones is no longer found first (open). |
+| [KP1](kp1-a-saved-job-waited-for-a-new-reserve.md) | After the upgrade, a saved job waited for good for memory that it had not needed. |
+| [SN1](sn1-a-narrow-link-between-two-racks.md) | A job on two machines kept its narrow link in a pool of two racks. |
+| [SN2](sn2-the-memory-of-a-second-softmax.md) | An admitted job with long sequences fails for memory (open). |
+| [Repeated steps](steps-repeated-after-a-submission.md) | A job trained on between its last save and the order that ended it. |
+| [Slow beside dead](a-slow-link-beside-dead-ones.md) | A slow host explained a dead link only if that was the first to be reported. |
+| [LG2](lg2-queued-beside-idle-spot-hosts.md) | A job that had lost three spot hosts stayed queued beside idle ones. |
+| [LG3](lg3-a-slow-holder-of-frozen-weights.md) | An idle host that only had frozen weights set a job's pace (open). |
+| [Busy disks](sound-hosts-with-busy-disks.md) | Sound hosts are left out when all disks slow down at once (open). |
+| [Narrow heads](a-threads-memory-with-narrow-heads.md) | The planner counted too little memory for a thread. |

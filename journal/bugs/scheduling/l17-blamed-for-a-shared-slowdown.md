@@ -1,7 +1,5 @@
 # L17: a healthy machine was left out when all hosts slowed down alike
 
-**This is partly fixed.**
-
 **How it showed.** [On 1,000 hosts](../../decisions/step/a-thousand-hosts.md) the leader left out five machines for round trips such as 14 ms against 4, while all machines had become slower.
 
 **Cause.** `cost::charge` billed all of a job's lateness to any host with a mild symptom. Among many hosts, one always has one.
@@ -28,7 +26,7 @@ The cost is that a disk which stays slow after all have been is found later, by 
 **The first is fixed for disks.** Heartbeats say how long [the latest sync](n780-a-disk-with-more-to-do.md) took. While that is 0.2 s or more on most hosts, and three times what it was when the job's usual time was measured, no lateness
 is charged to a mild symptom. Suspects are kept, so a large save acquits nobody. `a_delay_that_begins_with_a_shared_slowdown_is_not_blamed_for_it` failed before. The cost is that a mildly slow part is not found until the usual time has followed the disks.
 
-**It is open for processors,** and `a_delay_that_begins_when_all_processors_slow_down_is_not_blamed_for_it` is expected to fail. Hosts report their speed only relative to each other, and the time of a step's computation includes the waits for a slow link.
+**Processors** were [fixed later](e49-all-processors-slow-down.md).
 
 **One lucky step set the pace.** `a_delay_that_the_job_has_borne_is_not_blamed_for_a_shared_slowdown` later failed before any disk had slowed. We first suspected the excuse for newcomers' links, wrongly.
 The job's first step, which is timed alone, took 0.34 s and the others 0.44 s. The link became a suspect just then, and was charged the difference until it was left out. A job is no longer held to a usual time

@@ -8,3 +8,6 @@
 | [Samples that waited](samples-that-waited-for-an-idle-thread.md) | **Gone.** Hosts that trade no tokens stood still until their neighbours were idle enough to check their samples. |
 | [UP8](up8-a-bound-counted-twice.md) | A model with a shared expert gave other bits on two hosts. |
 | [RN12, RN13](rn12-rn13-skips-were-not-counted.md) | Skipped updates advanced AdamW, and could last 33 steps. |
+| [SP1](sp1-an-evaluation-ran-ahead.md) | A pipeline passed its memory limit while it evaluated. |
+| [SP9](sp9-samples-carried-their-weights.md) | A job with `checks.one_in = 1` passed its memory limit. |
+| [E42](e42-a-deep-pipeline-serves-late.md) | **Open.** A deep pipeline's last experts serve more than 30 s after a loss. |

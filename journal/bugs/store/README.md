@@ -74,3 +74,13 @@
 | [RD8](rd8-forgetting-a-spot-host-again.md) | A repeated `drain --forget` of a spot host failed under the next leader. |
 | [E9](e9-orders-without-a-majority.md) | A drain was confirmed without a majority. |
 | [E3, E4, E6](e3-e4-e6-what-no-host-can-see.md) | Three faults that come from outside the pool (not fixed). |
+| [E59](e59-late-writes.md) | Random seeds no longer caught a commit without fencing. |
+| [No id](witnesses-of-a-job-without-a-record.md) | Wiped witnesses answered for a job whose submission turned up later. |
+| [E37](e37-votes-of-new-hosts.md) | New hosts were shown before they had votes, and a minority gets 503. |
+| [E41](e41-records-of-a-step-in-doubt.md) | A step in doubt with over 64 MiB of records waits for its holder (open). |
+| [No id](a-host-with-a-live-hosts-id.md) | A host that started with a live host's id took its place. |
+| [No id](a-forced-deletion-before-any-failed-order.md) | On full disks, `delete --force` worked only after another order had failed. |
+| [E38](e38-revoked-tokens.md) | Revoked tokens used up the register for good. |
+| [No id](a-first-step-in-doubt.md) | A first step that an absent host had was called lost. |
+| [WD5](wd5-concurrent-forced-deletions.md) | Concurrent forced deletions deleted a paused job. |
+| [WD4](wd4-a-namesake-after-a-pause.md) | A refused namesake takes a paused host's place (open). |

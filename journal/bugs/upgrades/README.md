@@ -20,3 +20,4 @@
 | [UP4, MD1, CL9, AR10](up4-md1-cl9-ar10-a-job-needed-its-folder.md) | A job could not be resumed or changed once its `init.path` was gone. |
 | [TL10, TL11](tl10-tl11-verify-and-split-bounds.md) | `verify` called a sound step of `1e2aad9c` wrong. |
 | [UP7](up7-two-values-of-busiest-host.md) | Steps that `14289529` had sealed had two values of `busiest_host`. |
+| [KP4, KP6](kp4-kp6-keys-that-the-last-release-lacks.md) | Keys that `1e2aad9c` cannot read. |

@@ -14,7 +14,7 @@ We had rejected checksums of products because rounding needs a tolerance. That w
 | **Sum each panel of a factor when it is packed** | The sums take two more rows beside the scales, which adds 3 to 5% to packed weights. They also cover a packed factor while it waits in memory. |
 | Leave the scaling to `f32` unchecked | It takes about a tenth of the kernel's time, so flips would fall there. |
 | **Scale twice, and compare** | Empty assembly statements keep the compiler from merging the two. A sum joins the checksum between its two uses, and the stored result is compared after the store. |
-| Pack each factor twice | Packing is 3.3% of an ocean step, which no longer fits in 5%. Not built. |
+| Pack each factor twice | Packing is 3.3% of an ocean step, which no longer fits in 5%. It was [built later](../../bugs/arithmetic/e11-e12-e13-unchecked-arithmetic.md). |
 
 `check.rs` sees only vectors of `i32`, so a format of 8 or 7 bits needs only its own `factor_sums.rs`. A product that fails unwinds the thread, and the step reports it like damaged memory.
 A flag would have needed every caller to look, among them the replay of Muon's updates.

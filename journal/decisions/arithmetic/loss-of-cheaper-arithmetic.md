@@ -50,6 +50,22 @@ These are the pairs that have been scored, with standard errors. The last column
 Judged as a change by themselves, 7 bits would fail the rule in the long run. One pair of short runs with AdamW has a standard deviation of 0.22 to 0.46%, so one seed does not settle that. More seeds of the long run should come before any further cheaper arithmetic.
 `sampled` alone was not finished in tuning.
 
+## At a width that gets the default
+
+The models above that start from random weights are too narrow to get the default. So we ran three paired seeds of one that does, with `trimtab run` of `79db17ff` on one host.
+It has 2 layers of width 256, 4 heads, sequences of 128, top-2 of 16 experts of width 128, and 4,096 words. The rate was 0.002, with 40 steps of warm-up and a `decay_share` of 0.4.
+The data were 40 million tokens of the reference corpus, with a sixth of its code and half of its dictionary. The loss is the job's own, on 294,912 held-out tokens, whose forward pass is the same in both arms.
+
+| Optimizer | Steps × tokens | Loss of `int16`, by seed | Cost of `sampled+back7`, % | Mean and standard error, % |
+|---|---|---|---|---|
+| AdamW | 340 × 32,768 | 3.1771, 3.1538, 3.1680 | +0.377, -0.245, +0.069 | +0.07 ± 0.18 |
+| Muon | 200 × 8,192 | 3.8849, 3.8884, 3.8820 | -0.009, +0.039, -0.034 | 0.00 ± 0.02 |
+
+Both pass the rule, so AdamW keeps the default. Muon keeps `int16`, which it has for its updates and not for its loss.
+
+This is weak evidence. One seed of AdamW is above the limit, and the mean is only 1.3 standard errors below it. At step 170 all three lagged, by 0.05 to 0.22%.
+A run of AdamW saw a tenth of the long run's tokens, in a quarter of its batch, so it cannot rule out that run's lag.
+
 ## `steer` against an auxiliary loss
 
 With the same arithmetic, `steer` ended the long run **0.34% above `aux`,** which is below the 0.5% at which we would have looked for a cause. It has one seed, and the rival's weight was not tuned.

@@ -42,7 +42,7 @@ CI takes two of the six, and `TRIMTAB_RANDOM_MODELS` asks for more. Two things f
 | 6 | 2.1e-5 | 2.6e-5 | 2.0e-5 | 3.3e-5 |
 | 10 | 7.0e-5 | 8.7e-5 | 7.5e-5 | 1.4e-4 |
 
-That ERNIE, which is not among CI's, still misses one check of the 42 runs: its export is 5.5e-4 off on the batch that it has just trained on.
+That ERNIE, which is not among CI's, still misses one check of the 42 runs: its export is 5.5e-4 off on the batch that it has just trained on. That is [rounding too](../../bugs/models/e23-one-ernie-shape.md).
 
 Two details of transformers are easy to miss. A latent's norm has an epsilon of 1e-6 whatever `rms_norm_eps` says. Mixtral and Granite divide even a single gate by itself, so their routers do not learn at top-1.
 

@@ -12,3 +12,15 @@ are now excused in that count. Nothing is excused in the check that every saved 
 
 Only SV4's planted bug is caught by seeds in a test. Two more such tests were stopped after three minutes without a catch, and were removed. SV1 takes hundreds of seeds. A confirmation on leaving hosts seems to lose nothing by itself, since the
 hand-over now looks again. Both bugs are planted in scripts of `crates/chaos/tests/departures.rs` instead.
+
+## After the fixes of BK5, BK7 and BK8
+
+| Run | Result |
+|---|---|
+| `--departures`, 300 seeds from 61000000 | None failed. |
+| 725 seeds from 62000000, in batches of 25 that take turns with `--gradient-log`, `--deliveries`, `--rerouting` and `--equal-contents` | None failed. |
+| A tester's random load on real processes, seed 6201, for 420 s with 18 notices and 13 drains | It found no problem. |
+| A tester's stream of hand-overs on real processes, seed 6202, three jobs | Two matched a quiet run. The third was still running at the limit of 120 s, on cores that other tests had filled. |
+| That job again, with a limit of 240 s | It took 65 generations, and matched. |
+
+A seed takes over 2 s of a core, so the 5,000 that were planned were not reached. All these runs preceded the fixes of NT2 and NT3.

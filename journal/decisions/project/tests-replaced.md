@@ -830,3 +830,29 @@ All others are **accepted.** Most only follow a new name or field. These needed 
 | `many_short_phases…` expects 95 and 47 sequences in place of 96 and 48. | Both are still exact, and within one of the share. The fault gave none. |
 | A table of pandas beside a tiny script is refused, and an added source is compared by its bytes. | The first had demanded CT12, and the second is as strict. |
 | `test_old_pools.py` leaves `1e2aad9c` out of the test of steps without a job file. | The two older releases are judged as before. |
+
+## Changes after `79db17ff`
+
+An independent reviewer, a model, read these and ran nothing. Its three last objections were then met: a running job is removed from full disks in a test, the README names the collapsed router, and rerouting is tested under both rules.
+It did not see those answers.
+
+| Change | Verdict |
+|---|---|
+| A simulated seed that misses a limit of time is run to its end, and again without faults (`nemesis/lateness.rs`, `sim/mod.rs`). | The first version was rejected. It excused a miss that the same build also had without faults, so a stall that needs no fault would have excused itself. It also compared the steps that remained with a whole run. The second version is accepted, since every miss fails a test, as before, and the same steps are compared. The command `trimtab-chaos sim` still excuses such misses, so its counts of passing seeds cannot be compared with earlier ones. |
+| `HostsLevel` judges the load without inherited rows, and some of a pipeline's layers alone (`history/load.rs`). | This is accepted, and is stricter. The published load is still judged against 1.3 as before, and the worst of the old and new ratios counts. The check without inherited rows is sure to cover only the hosts that took part in a whole window. |
+| `only_the_lost_hosts_group_has_its_microbatches_computed_again` allows one or two interrupted steps. | This is accepted. The old test assumed that the step before the fault was already saved, which nothing promises. The new one demands equal digests and exactly one group's microbatches for each step that was begun again, which the simulator counts apart from the records. Its seed, trigger and job are unchanged. |
+| `a_running_job_hands_over_a_state_that_takes_nearly_all_of_the_notice` has 40 link-seconds in place of 44. | This was rejected as a replacement, because the old test was not shown to be wrong. Two links carry that state in 22 s of the 25, and at 43 a paused job survived while a running one was lost. It is accepted now that the old body is back as an expected failure, with a known issue. |
+| `an_unfinished_job_can_be_removed_while_most_disks_are_full` became `an_unfinished_job_can_be_removed_only_while_most_disks_are_full`. | An objection stands. The old disks stayed full whatever was removed, so replacing them was right. But the job is now paused where it was running, and has three hosts where it had two. No reason is given for that, and a running job may take the freed room again. The old body should be added with the new disks. |
+| The expected failure `U17` was removed for `a_job_that_logs_most_assignments_and_seldom_saves_fits`. | An objection stands. The old case was not wrong, and the new test has another job, though with less spare memory. The journal says that the old job now fits, but also that the estimate is no upper bound for a collapsed router. That remainder is missing from the known issues. |
+| The expected failure `P3` was removed for tests in `level_hosts.rs`. | This is accepted with a reservation. The limit is still 1.3, and the journal gives 1.12 for the original case. That case was not wrong, however, and it ran real processes, which its replacements do not. |
+| `ONE_OF_THREE` in `balance/tests/reroute.rs` turns on `moves_whole_tokens`. | A small objection stands. `so_they_do_if_tokens_leave_full_groups` no longer compares parallel with serial rerouting under `leaves_full_groups` alone, which saved jobs still use. It should draw the new flag at random. `nothing_is_dropped_while_another_group_has_room` is stricter than it was. |
+| The simulated client sends a script's request beside an audit that has taken 5 s. | This is accepted. The wait came from having only one simulated client. Every audit still runs to its end, and no limit has changed. |
+| The simulated network drops the unsent bytes of a file connection that is closed behind a narrow link. | This is accepted, since the real connection now sets `SO_LINGER` to zero. The model is a little kinder than TCP, because it drops bytes only on narrow links and does not reset the reader. |
+| `a_file_that_a_drop_log_has_twice_stays_when_one_of_the_two_is_merged` holds the trainers until its submission is answered. | This is accepted. The old test left the order that it needs to the simulator's draws. The seed, the job and all assertions are unchanged. Its final form had not been run when it was reviewed. |
+| Three expected failures moved out of `open_faults.rs` and became plain tests. | These are accepted. The test of a ramp is unchanged, and the test of a restore now demands the refusal. The test of a shrunk pool checks more, but has gained `--no-restart`, so it no longer checks that the server survives under the default flags. |
+| `test_a_saved_job_whose_experts_read_a_global_schedule_is_stopped` was replaced by three tests. | This is accepted. The old test demanded that a sound job be stopped. The new ones demand the right values, and still demand a stop when the passes of a step disagree. |
+| `test_passes_that_take_turns_each_read_the_global_variable_that_they_assigned` uses the real trial and a factor that changes in every step. | This is accepted. The old test wrote the trial's findings by hand. The author reports that the old factor is either stopped or right under the real trial, and `global_switch_at_a_late_step` covers such a stop. |
+| An export in bfloat16 is expected to keep its routers exact, a cache without a tokenizer is refused offline, and a source that is mostly a table is refused. | These are accepted. Each old test asserted the behaviour that was fixed, and each new one is as exact and still covers the case that succeeds. |
+| Other expected failures lost only their marks, several tests gained assertions, and others follow renamed fields, protocol 16 and format 2. | These are accepted, since none checks less than it did. |
+
+No reviewer has seen one later change. `a_job_that_logs_most_assignments_and_seldom_saves_fits` passed the 240 s of one command on a crowded machine, and now waits for each step in turn. Its job and its assertion are the same.

@@ -15,6 +15,7 @@ from ._checkpoint import decode_args, describe_checkpoint
 from ._code import keep_files_with, noting_relative_files, run_in
 from ._layers import StackedLayer
 from ._model import Model
+from ._retry import choose_with_bias_at_any_call
 from ._unsaved import differing
 
 _CONTEXT = "max_position_embeddings"
@@ -66,7 +67,11 @@ def from_pretrained(folder: str | Path) -> nn.Module:
                 _fill([layer.bias], [file.get_tensor(bias_name)])
             # There is none if the routers have absorbed it.
             elif isinstance(layer, StackedLayer) and bias_name in file.keys():
-                layer.choose_with_bias(file.get_tensor(bias_name))
+                router = model.module.get_submodule(layer.top_ks[0].router)
+                if getattr(router.forward, "__module__", "").startswith("transformers."):
+                    layer.choose_with_bias(file.get_tensor(bias_name))
+                else:
+                    choose_with_bias_at_any_call(model.module, layer, file.get_tensor(bias_name))
             names = [it["name"] for it in described["expert"]]
             for number in range(layer.count):
                 tensors = [

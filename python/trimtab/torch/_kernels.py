@@ -5,7 +5,7 @@ has dither noise of its own. python/tests/test_torch_kernels.py holds the two to
 
 Ranks share only integer counts, and run the same kernel on them, so all hold the same bias.
 
-Shapes: B sequences, S positions, E experts, K choices. WIDTH is E rounded up to a power of two.
+Shapes: B sequences, S positions, E experts, G groups of them, K choices. WIDTH is E rounded up to a power of two.
 """
 
 from __future__ import annotations
@@ -17,7 +17,7 @@ import triton
 import triton.language as tl
 from torch import Tensor
 
-from ._groups import EXCLUDED, within_groups
+from ._groups import within_groups
 from ._rounds import Rounds
 from ._steps import HOST_LENGTH, KERNELS_STATE, Counts, Saved, Settings
 
@@ -27,7 +27,6 @@ BIAS, LEVEL, SETTLED, AIMED, DEMAND, MOVED, DITHER, DRIFT, ROUTED, ROWS = map(tl
 BINS, BINS_A_SIDE, FIRST_EXPONENT = tl.constexpr(32), tl.constexpr(16), tl.constexpr(127 - 16)
 # An expert's counts in a round: by margin, then its demand, and what the round before rerouted from it and to it.
 DRAWN, REFUSED, TAKEN, COUNTS = map(tl.constexpr, range(BINS.value, BINS.value + 4))
-SCORE_OF_EXCLUDED_MAX = tl.constexpr(-EXCLUDED / 2)
 BIAS_MAX = tl.constexpr(1.0)
 WANTED_MIN, WANTED_MAX = tl.constexpr(0.002), tl.constexpr(3.0)
 BURST_VARIANCE, SURPRISE_THAT_HALVES = tl.constexpr(0.05), tl.constexpr(12.0)
@@ -48,7 +47,15 @@ _SCORES_PER_REROUTED_TILE = 8192
 class DeviceStep:
     """A `_steps.Step`. It saves how far off the bias was in the first round, and the dither's gain. 0 is not known."""
 
-    def __init__(self, settings: Settings, saved: Saved, dither: float, capacity_factor: float) -> None:
+    def __init__(
+        self,
+        settings: Settings,
+        saved: Saved,
+        dither: float,
+        capacity_factor: float,
+        rules: tuple[bool, bool],
+    ) -> None:
+        self._rules = rules
         self._settings, self._saved, self._dither = settings, saved, dither * DITHER_PER_ERROR
         self._round = self._passes = 0
         # No expert can draw more than every token.
@@ -89,25 +96,28 @@ class DeviceStep:
     def _route_round(self, scores: Tensor, real: Tensor, chosen: Tensor, step_tokens: Tensor) -> None:
         settings, (sequences, positions, experts), now = self._settings, scores.shape, self._round
         (rank, size), tokens = settings.balance_ranks.rank_and_size(), sequences * positions
-        if settings.groups:
-            scores = within_groups(scores, self._states[now, BIAS.value, :experts], settings.groups)
-        rows = (scores, real, chosen, scores.stride(0), real.stride(0), positions, tokens)
+        limited = within_groups(scores, self._states[now, BIAS.value, :experts], settings.groups)
+        limited_rows, rows = (
+            (it, real, chosen, it.stride(0), real.stride(0), positions, tokens) for it in (limited, scores)
+        )
         counts, sizes = self._counts[now], (experts, settings.top_k, self._width)
         state = (self._states, counts, now)
         if tokens:
             key = hash((settings.seed, settings.layer, rank, now)) % 2**31
             tile = max(1, _SCORES_PER_PROGRAM // self._width)
-            _choose[(triton.cdiv(tokens, tile),)](*rows, *state, key, self._saved.steps, *sizes, tile)
+            _choose[(triton.cdiv(tokens, tile),)](*limited_rows, *state, key, self._saved.steps, *sizes, tile)
         if size > 1:
             self._demands[now, rank] = counts[:, DRAWN.value]
             settings.balance_ranks.sum(self._shared[now], counts.device)
         if tokens and (factor := self._capacity_factor):
             of_lower_ranks = self._demands[now, :rank].sum(0) if rank else self._no_demand
             room = (self._load, of_lower_ranks, step_tokens, factor.numerator, factor.denominator)
-            tiles = (max(1, _SCORES_PER_REROUTED_TILE // self._width), triton.next_power_of_2(settings.top_k))
-            has_groups = settings.groups is not None
+            groups, top_groups = settings.groups or (1, 1)
+            k_width, g_width = map(triton.next_power_of_2, (settings.top_k, groups))
+            tile = max(1, _SCORES_PER_REROUTED_TILE // max(self._width, g_width * max(g_width, k_width)))
+            limit = (groups, top_groups, g_width, *self._rules)
             _reroute[(1,)](
-                *rows, *state, self._counts[now + 1], *room, *sizes, *tiles, has_groups, num_warps=16
+                *rows, *state, self._counts[now + 1], *room, *sizes, tile, k_width, *limit, num_warps=16
             )
         _update[(1,)](
             *(self._states, self._pooled, counts, now, self._load, step_tokens),
@@ -201,7 +211,8 @@ def _reroute(
     scores, mask, chosen, scores_stride, tokens_stride, positions, tokens, states, counts, round,
     next_counts, loads, of_lower_ranks, step_tokens, factor_numerator, factor_denominator,
     E: tl.constexpr, K: tl.constexpr, WIDTH: tl.constexpr, TILE: tl.constexpr, K_WIDTH: tl.constexpr,
-    HAS_GROUPS: tl.constexpr,
+    G: tl.constexpr, TOP_G: tl.constexpr, G_WIDTH: tl.constexpr,
+    LEAVES_FULL_GROUPS: tl.constexpr, MOVES_WHOLE_TOKENS: tl.constexpr,
 ):  # fmt: skip
     """Takes tokens in order, and gives an assignment whose expert is full to the best one with room.
 
@@ -235,19 +246,45 @@ def _reroute(
             raw = tl.load(
                 (scores + sequence * scores_stride + position * E)[:, None] + expert[None, :], is_open, 0.0
             )
-            if HAS_GROUPS:
-                is_open = is_open & ~(raw < SCORE_OF_EXCLUDED_MAX)
             rest = tl.where(
                 is_open, tl.where(raw + bias[None, :] > -1e30, raw + bias[None, :], -1e30), -float("inf")
             )
+            has_room = tl.zeros((TILE, K_WIDTH), tl.int1)
+            for each in range(K):
+                is_chosen = _total(slot == each, choices) == expert[None, :]
+                has_room = has_room | ((slot == each) & (_total(is_chosen & ~is_full, 1) > 0))
+            stays = has_room
+            group, size = tl.arange(0, G_WIDTH), E // G
+            room_G = tl.sum(((expert[None, :] // size == group[:, None]) & ~is_full).to(tl.int32), 1)[None, :]
+            if G > 1 and (LEAVES_FULL_GROUPS and MOVES_WHOLE_TOKENS):
+                stays = _staying(choices // size, has_room, room_G, slot, group, K, TOP_G)
+            # A choice without room is still computed, so a token leaves its groups only if all its choices find room.
+            leaves = tl.zeros((TILE, 1), tl.int1)
+            if G > 1 and LEAVES_FULL_GROUPS:
+                reach_G = _reach_of(choices // size, stays, has_room, room_G, group, TOP_G)
+                leaves = _total(reach_G >= K - _total(stays, 1), 1) > 0
+
             for moved in range(K):
-                was = tl.sum(tl.where(slot == moved, choices, 0), 1)[:, None] == expert[None, :]
-                value, best = tl.max(rest, 1, return_indices=True)
-                does_move = ((tl.max((was & is_full).to(tl.int32), 1) > 0) & (value > -float("inf")))[:, None]
+                was, allowed = _total(slot == moved, choices) == expert[None, :], rest
+                if G > 1:
+                    binds = tl.where(leaves, stays, (choices >= 0) & (slot != moved))
+                    wanted = tl.where(leaves, K - _total(stays, 1), 1)
+                    is_open_G = _reach_of(choices // size, binds, has_room, room_G, group, TOP_G) >= wanted
+                    for closed in range(G):
+                        is_closed = _total(is_open_G & (group[None, :] == closed), 1) == 0
+                        allowed = tl.where(
+                            is_closed & (expert[None, :] // size == closed), -float("inf"), allowed
+                        )
+                value, best = tl.max(allowed, 1, return_indices=True)
+                does_move = (_total(stays & (slot == moved), 1) == 0) & (value > -float("inf"))[:, None]
                 becomes = does_move & (best[:, None] == expert[None, :])
                 given += becomes.to(tl.int32) - (does_move & was).to(tl.int32)
                 rest = tl.where(becomes, -float("inf"), rest)
                 choices = tl.where(does_move & (slot == moved), best[:, None], choices)
+                stays, has_room = (
+                    stays | (does_move & (slot == moved)),
+                    has_room | (does_move & (slot == moved)),
+                )
 
         fills = (tl.cumsum(given, 0) >= room[None, :]) & ~is_full
         last = tl.min(tl.min(tl.where(fills, token[:, None], first + TILE - 1), 1))
@@ -259,6 +296,43 @@ def _reroute(
         first = last + 1
     tl.store(next_counts + expert * COUNTS + REFUSED, refused)
     tl.store(next_counts + expert * COUNTS + TAKEN, taken)
+
+
+@triton.jit
+def _staying(groups_K, has_room_K, room_G, slot, group, K: tl.constexpr, TOP_G: tl.constexpr):
+    """Each token's choices that have room, but for those that keep it out of all groups that can take it whole."""
+    stays_K = has_room_K & (slot < 0)
+    fits = _total(_reach_of(groups_K, stays_K, stays_K, room_G, group, TOP_G) >= K, 1) > 0
+    for choice in range(K):
+        is_open_G = _reach_of(groups_K, stays_K, stays_K, room_G, group, TOP_G) >= K - _total(stays_K, 1)
+        is_open = _total(is_open_G & (group[None, :] == _total(slot == choice, groups_K)), 1) > 0
+        stays_K = stays_K | (has_room_K & (slot == choice) & is_open)
+    return tl.where(fits, stays_K, has_room_K)
+
+
+@triton.jit
+def _reach_of(groups_K, binds_K, takes_K, room_G, group, TOP_G: tl.constexpr):
+    """The most free experts that a token can have within its limit if it uses each group, or -1 if it may not."""
+    is_used_G, free_G = _by_group(groups_K, binds_K, group) > 0, room_G - _by_group(groups_K, takes_K, group)
+    own, other = free_G[:, :, None], free_G[:, None, :]
+    is_ahead = (other > own) | ((other == own) & (group[None, None, :] < group[None, :, None]))
+    rank_G = tl.sum((is_ahead & ~is_used_G[:, None, :]).to(tl.int32), 2)
+    spare = tl.maximum(TOP_G - _total(is_used_G, 1), 0)
+    is_best_G = is_used_G | (rank_G < spare)
+    instead = tl.where(spare > 0, free_G + _total(is_used_G | (rank_G < spare - 1), free_G), -1)
+    return tl.where(is_best_G, _total(is_best_G, free_G), instead)
+
+
+@triton.jit
+def _by_group(groups_K, counts_K, group):
+    """How many of each token's choices that count lie in each group."""
+    return tl.sum(((groups_K[:, None, :] == group[None, :, None]) & counts_K[:, None, :]).to(tl.int32), 2)
+
+
+@triton.jit
+def _total(counts, values):
+    """Each row's sum of the values that count, as a column."""
+    return tl.sum(tl.where(counts, values, 0), 1)[:, None]
 
 
 @triton.jit(do_not_specialize=["round"])

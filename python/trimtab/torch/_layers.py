@@ -23,7 +23,7 @@ from torch import Tensor, nn
 from torch.utils import _pytree as pytree
 
 from ._experts import Experts, Runtime, UnsupportedModel, within_groups
-from ._top_k import TopK, answer, answer_with_bias, wrap_forward
+from ._top_k import Answer, TopK, answer, answer_with_bias, wrap_forward
 
 # Where `steer()` keeps the bias of a router that has no place for one.
 ADDED_BIAS = "steering.bias"
@@ -223,13 +223,15 @@ class StackedLayer(Layer):
         call: The arguments with which an expert is run, which are those of the pass that built the layer.
         given: Those of its last call with any besides the rows, the choices and the gates. Names stand for these three.
         given_choices: The choices of that call.
+        top_ks: The router's calls that may choose. That of number `attempt` is answered.
     """
 
     def __init__(
         self, model: nn.Module, path: str, autocast: torch.dtype | None, top_k: TopK, call: tuple[Any, Any]
     ) -> None:
         super().__init__(path, model.get_submodule(path), autocast)
-        self._router, self._top_k, self.call = model.get_submodule(top_k.router), top_k, call
+        self._router, self.call = model.get_submodule(top_k.router), call
+        self.top_ks, self.attempt = top_k.with_neighbours(), 0
         self.given: tuple[Any, Any] | None = None
         self.given_choices = torch.zeros(0)
         self._is_given_more = len(call[0]) + len(call[1]) > len(_ROUTED)
@@ -294,20 +296,20 @@ class StackedLayer(Layer):
 
     def forget_groups(self, unmasks_gates: bool) -> None:
         """See `TopK.without_groups`."""
-        self._top_k = self._top_k.without_groups(unmasks_gates)
+        self.top_ks = self.top_ks[0].without_groups(unmasks_gates).with_neighbours()
         self.groups, self.top_groups, self.ranks_groups_by_best = 1, 1, False
 
     def choose_with(self, choose: Callable[[Tensor], Tensor]) -> None:
         """`choose` maps the router's scores `[T, E]` to experts `[T, K]`."""
-        answer(self._router, self._top_k, self.count, choose)
+        answer(self._router, lambda: self.top_ks[self.attempt], self.count, choose)
 
-    def choose_with_bias(self, bias_E: Tensor) -> None:
+    def choose_with_bias(self, bias_E: Tensor, prepare: Callable[[Answer], None] = lambda _: None) -> None:
         """For a router that has no place for one."""
 
         def choose(bias_E: Tensor, scores_TE: Tensor) -> Tensor:
             return self.within_groups(scores_TE + bias_E.to(scores_TE.device)).topk(self.top_k).indices
 
-        answer_with_bias(self._router, self._top_k, choose, bias_E)
+        answer_with_bias(self._router, self.top_ks[0], choose, bias_E, prepare)
 
     def hand_over(self, number: int, runtime: Runtime) -> None:
         def combine(_: Any, *args: Any, **kwargs: Any) -> Tensor:

@@ -277,10 +277,11 @@ class Router(nn.Module):
         super()._load_from_state_dict(state_dict, prefix, *rest)
 
 
-def _keys_of_kernels(balance: Mapping[str, Any]) -> tuple[float, float] | None:
-    """The dither and the capacity factor to reroute at, or None if the kernels do not have the controller."""
+def _keys_of_kernels(balance: Mapping[str, Any]) -> tuple[float, float, tuple[bool, bool]] | None:
+    """The dither, the capacity factor and the rules for groups, or None if the kernels do not have the controller."""
     steer_keys = balance.get("steer", {})
     is_default = balance.get("controller", "steer") == "steer" and balance.get("count_lag", 0) == 0
     is_default &= all(key == "dither" or value == "margins" for key, value in steer_keys.items())
     factor = math.inf if balance.get("overflow") == "drop" else balance.get("capacity_factor", 1.25)
-    return (float(steer_keys.get("dither", 1)), float(factor)) if is_default else None
+    rules = balance.get("leaves_full_groups", True), balance.get("moves_whole_tokens", True)
+    return (float(steer_keys.get("dither", 1)), float(factor), rules) if is_default else None

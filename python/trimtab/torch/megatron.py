@@ -51,6 +51,15 @@ def _check(stock: Any) -> None:
                 "steer() ranks groups of experts by their best two, which Megatron does only if "
                 "moe_router_topk is twice moe_router_group_topk"
             )
+        if _ranks_logits(stock):
+            raise ValueError(
+                "steer() ranks groups of experts by their probabilities, and this router by their logits; "
+                'set moe_router_pre_softmax, or moe_router_score_function="sigmoid"'
+            )
+
+
+def _ranks_logits(stock: Any) -> bool:
+    return stock.score_function == "softmax" and not stock.config.moe_router_pre_softmax
 
 
 def _steer_one(stock: Any, balance: dict[str, Any], options: dict[str, Any]) -> Router:
@@ -98,7 +107,7 @@ class _AnswerTopK:
         scores_TE = ranked_TE.detach().float()
         if stock.expert_bias is not None:
             scores_TE = scores_TE - stock.expert_bias
-        elif stock.score_function == "softmax" and not config.moe_router_pre_softmax:
+        elif _ranks_logits(stock):
             scores_TE = scores_TE.softmax(-1)
         scores_BSE = scores_TE.view(-1, self._sequences, scores_TE.shape[1]).transpose(0, 1)
         real_BS = None if self._padding_SB is None else ~self._padding_SB.T

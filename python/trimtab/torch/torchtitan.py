@@ -55,7 +55,22 @@ def steer(model: nn.Module, **options: Any) -> list[Router]:
             raise ValueError(
                 f"{path}.router chooses experts in {owner}'s own way; use a TokenChoiceTopKRouter"
             )
+    _keep_state_from_conversion(model)
     return [_steer_one(model, path, layer, options) for layer, path in enumerate(found)]
+
+
+def _keep_state_from_conversion(model: nn.Module) -> None:
+    """transformers has no place for the routers' state, and some conversions fail on a key that they do not know."""
+    stock: Any = getattr(type(model), "state_dict_adapter_cls", None)
+    if stock is None:
+        return
+
+    def to_hf(self: Any, state_dict: dict[str, Any]) -> Any:
+        return stock.to_hf(self, {name: it for name, it in state_dict.items() if ".steering." not in name})
+
+    # The trainer looks for it on the model's class.
+    adapter = type(stock.__name__, (stock,), {"to_hf": to_hf})
+    model.__class__ = type(type(model).__name__, (type(model),), {"state_dict_adapter_cls": adapter})
 
 
 def _steer_one(model: nn.Module, path: str, layer: int, options: dict[str, Any]) -> Router:

@@ -20,7 +20,7 @@ pub fn check(history: &[Observation], expected: &Expected) -> Vec<Violation> {
         accounting::drops_match_log(history, &steps, expected),
         same_as_clean_run(&steps, expected),
         same_drops_as_clean_run(history, expected),
-        load::hosts_level(&steps.values().copied().collect::<Vec<_>>(), expected.may_be_pipelined),
+        load::hosts_level(&steps.values().copied().collect::<Vec<_>>(), expected),
         finishes(history, &steps, expected.last_step),
     ]
     .into_iter()

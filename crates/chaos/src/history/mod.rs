@@ -41,6 +41,9 @@ pub struct Step {
     pub heldout_loss: Option<f64>,
     /// One for each layer of experts.
     pub layers: Vec<Layer>,
+    /// By host and layer, the part of its load that hosts which have left had processed.
+    #[serde(default)]
+    pub inherited_load: BTreeMap<String, Vec<u64>>,
     /// Every other field, kept so that a change in any of them is seen.
     #[serde(flatten)]
     pub extras: serde_json::Map<String, serde_json::Value>,
@@ -58,6 +61,9 @@ pub struct Layer {
     pub rerouted: u64,
     /// The assignments that each host processed.
     pub host_load: BTreeMap<String, u64>,
+    /// Those of them that were processed with a borrowed expert.
+    #[serde(default)]
+    pub spilled: u64,
 }
 
 /// One line of `trimtab drops --json`.

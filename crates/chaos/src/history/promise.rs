@@ -57,6 +57,8 @@ impl fmt::Display for Violation {
 pub struct Expected {
     /// Whether the job asks for pipeline stages.
     pub may_be_pipelined: bool,
+    /// The fewest hosts that one of several replica groups may have.
+    pub group_size_min: usize,
     /// The step that the job must reach.
     pub last_step: u64,
     /// Experts that each token chooses.
@@ -80,6 +82,7 @@ impl Expected {
     pub fn of(spec: &JobSpec) -> Self {
         Self {
             may_be_pipelined: spec.parallelism.pipeline_stages > Some(1),
+            group_size_min: spec.parallelism.expert_parallel_size.unwrap_or(1),
             last_step: spec.steps,
             top_k: spec.model.top_k as u64,
             capacity_factor: spec.balance.capacity_factor,

@@ -14,7 +14,8 @@ fn step(number: u64) -> Step {
         tokens: 100,
         loss: 5.0,
         heldout_loss: None,
-        layers: vec![Layer { demand: vec![65, 45, 45, 45], dropped: 2, rerouted: 0, host_load }],
+        layers: vec![Layer { demand: vec![65, 45, 45, 45], dropped: 2, rerouted: 0, host_load, spilled: 0 }],
+        inherited_load: BTreeMap::new(),
         extras: serde_json::Map::new(),
     }
 }
@@ -40,9 +41,14 @@ struct Run {
 
 /// The promises broken by a sound run once `spoil` has changed it.
 fn broken(spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
+    broken_in(false, spoil)
+}
+
+fn broken_in(may_be_pipelined: bool, spoil: impl FnOnce(&mut Run)) -> Vec<Promise> {
     let mut run = Run { steps: (1..=STEPS).map(step).collect(), drop_log: drop_log(), more: Vec::new() };
     let expected = Expected {
-        may_be_pipelined: false,
+        may_be_pipelined,
+        group_size_min: 4,
         reroutes: false,
         limits_groups: false,
         last_step: STEPS,
@@ -223,6 +229,7 @@ fn rerouting_permits(demand: [u64; 4], dropped: &[u64], rerouted: &[(u64, usize,
         dropped: dropped.len() as u64,
         rerouted: rerouted.len() as u64,
         host_load,
+        spilled: 0,
     };
     let seen = [
         Seen::Steps(vec![Step { layers: vec![layer], ..step(1) }]),
@@ -242,4 +249,27 @@ fn exactly_what_overflows_is_rerouted_to_experts_with_room() {
     assert!(!rerouting_permits(two_hot, &[], &[(98, 0, 1), (99, 0, 2)]), "the receiver was full");
     assert!(!rerouting_permits(one_hot, &[], &[(99, 0, 1), (99, 0, 2)]), "one assignment is listed twice");
     assert!(!rerouting_permits(one_hot, &[99], &[(98, 0, 1)]), "the dropped one had room elsewhere");
+}
+
+#[test]
+fn one_uneven_layer_shows_in_a_job_that_asks_for_stages() {
+    let is_level = |loads: &[[u64; 4]]| {
+        let layer = |loads: &[u64; 4]| Layer {
+            host_load: (0..).zip(loads).map(|(host, &load)| (format!("h{host}"), load)).collect(),
+            ..step(1).layers.remove(0)
+        };
+        let spoil =
+            |run: &mut Run| run.steps.iter_mut().for_each(|it| it.layers = loads.iter().map(layer).collect());
+        !broken_in(true, spoil).contains(&Promise::HostsLevel)
+    };
+    assert!(!is_level(&[[70, 29, 70, 29], [29, 70, 29, 70]]));
+    assert!(!is_level(&[[140, 58, 0, 0], [58, 140, 0, 0], [0, 0, 99, 99], [0, 0, 99, 99]]));
+    assert!(is_level(&[[99, 99, 0, 0], [90, 90, 9, 9], [0, 0, 99, 99], [0, 0, 99, 99]]));
+}
+
+#[test]
+fn rows_that_a_host_has_only_inherited_do_not_make_it_level() {
+    let inherit = |step: &mut Step| drop(step.inherited_load.insert("h1".into(), vec![60]));
+    assert_eq!(broken(|run| run.steps[..10].iter_mut().for_each(inherit)), []);
+    assert_eq!(broken(|run| run.steps.iter_mut().for_each(inherit)), [Promise::HostsLevel]);
 }

@@ -116,6 +116,8 @@ pub enum Fault {
     SpotHostsVanish,
     /// The same, before a notice has run out.
     NoticeEndsEarly,
+    /// The leader stops with a write on its way, which reaches the store after another server has taken over.
+    WriteOutlivesItsLeader,
 }
 
 impl Fault {
@@ -323,6 +325,7 @@ impl<T: Testbed> Nemesis<'_, T> {
             Fault::HostGetsNotice => self.stop_with_notice(host),
             Fault::SpotHostsVanish => self.take_spot_hosts(false),
             Fault::NoticeEndsEarly => self.take_spot_hosts(true),
+            Fault::WriteOutlivesItsLeader => self.delay_a_write(),
         }
     }
 
@@ -395,6 +398,27 @@ impl<T: Testbed> Nemesis<'_, T> {
         self.undo(writer);
         let took_effect = self.within(2000, |testbed| before.is_some() && testbed.committed_step() > before);
         Some(Remedy { missed: !took_effect, ..remedy })
+    }
+
+    fn delay_a_write(&mut self) -> Option<Remedy> {
+        if self.testbed.recorder().has_seen_the_end() {
+            return None;
+        }
+        let sender = self.testbed.hold_write(&self.testbed.recorder().record_key(), TRIGGER_LIMIT_MS)?;
+        let disruption = self.rng.pick(&[Disruption::Freeze, Disruption::Kill]);
+        let stopped = self.disrupt(&[sender], disruption);
+        let is_deposed = (0..TRIGGER_LIMIT_MS).any(|_| {
+            self.testbed.wait(1);
+            self.testbed.leader() != sender
+        });
+        // Until the successor has written the record itself, the late write still takes effect.
+        if self.rng.one_in(2) {
+            self.let_steps_pass();
+        }
+        self.testbed.wait(self.rng.any_scale(2000));
+        self.testbed.release_write();
+        self.undo(stopped);
+        Some(Remedy { missed: !is_deposed, ..Remedy::default() })
     }
 
     /// Also returns the step at which the job stands, if the pause was confirmed.

@@ -6,6 +6,7 @@
 mod copies;
 mod disks;
 mod fault;
+mod lateness;
 mod links;
 mod recorder;
 mod slow;
@@ -20,6 +21,7 @@ use trimtab_checkpoint::files::{File, FileId};
 
 pub(crate) use copies::scarcest_file;
 pub use fault::Fault;
+pub use lateness::{Late, Limit};
 pub use recorder::Recorder;
 pub use slow::Ailment;
 pub use testbed::{Defect, Disruption, Files, Layout, Node, Order, Phase, Position, Testbed, Trigger};
@@ -31,6 +33,8 @@ use crate::rng::Rng;
 const RECOVERY_LIMIT_MS: u64 = 30_000;
 /// For a host to be taken back in, or for copies to be made whole. A host that kept failing is made to wait.
 const HEALING_LIMIT_MS: u64 = 300_000;
+/// What has not come so long after its limit is taken to hang.
+const HANGS_AFTER_MS: u64 = 900_000;
 const POLL_MS: u64 = 50;
 
 /// What undoes a fault.
@@ -72,12 +76,19 @@ pub struct Nemesis<'a, T> {
     calm: bool,
     /// The faults so far.
     pub landed: Vec<Landed>,
+    /// If there is such a list, what comes late is noted in it, and the attack goes on.
+    late: Option<&'a mut Vec<Late>>,
 }
 
 impl<'a, T: Testbed> Nemesis<'a, T> {
     /// `seed` chooses the victims and the timing.
     pub fn new(testbed: &'a mut T, seed: u64) -> Self {
-        Self { testbed, rng: Rng::new(seed, "nemesis"), calm: false, landed: Vec::new() }
+        Self { testbed, rng: Rng::new(seed, "nemesis"), calm: false, landed: Vec::new(), late: None }
+    }
+
+    /// Waits beyond each [`Limit`], to tell a slow job from one that hangs. The caller must judge what was `late`.
+    pub fn noting(self, late: &'a mut Vec<Late>) -> Self {
+        Self { late: Some(late), ..self }
     }
 
     /// Inflicts each fault on a whole cluster. The job must go on within 30 s despite every survivable one, and
@@ -129,10 +140,29 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
 
     /// Waits for the job's last step, and for all its copies.
     pub fn demand_the_end(&mut self) -> Result<(), Violation> {
-        if !self.within(HEALING_LIMIT_MS, |testbed| testbed.recorder().has_seen_the_end()) {
-            return Err(Promise::Finishes.broken(self.stuck("the job does not end, though all is healed")));
-        }
+        let has_ended = |testbed: &T| testbed.recorder().has_seen_the_end();
+        self.demand(Limit::End, "the job does not end, though all is healed", has_ended)?;
         self.demand_health()
+    }
+
+    /// Waits until something is `done`, and makes the `complaint` if that misses its limit.
+    pub fn demand(
+        &mut self,
+        limit: Limit,
+        complaint: &str,
+        done: impl Fn(&T) -> bool,
+    ) -> Result<(), Violation> {
+        let from_s = self.testbed.now_s();
+        let from_step = self.testbed.recorder().newest().map_or(0, |step| step.step);
+        if self.within(limit.ms(), &done) {
+            return Ok(());
+        }
+        let promise = if limit == Limit::TwoSteps { Promise::Recovers } else { Promise::Finishes };
+        let violation = promise.broken(self.stuck(complaint));
+        let has_come = self.late.is_some() && self.within(HANGS_AFTER_MS, done);
+        let Some(late) = self.late.as_mut().filter(|_| has_come) else { return Err(violation) };
+        late.push(Late { limit, took_s: self.testbed.now_s() - from_s, from_step, calm_s: 0.0, violation });
+        Ok(())
     }
 
     fn heed(&self, remedy: &Remedy) -> Result<(), Violation> {
@@ -198,22 +228,20 @@ impl<'a, T: Testbed> Nemesis<'a, T> {
     }
 
     /// One step may have been on its way already, so it takes two to show that the job goes on.
-    fn two_steps_within(&mut self, limit_ms: u64) -> bool {
+    fn two_more_steps(&self) -> impl Fn(&T) -> bool + use<T> {
         let from_s = self.testbed.now_s();
-        self.within(limit_ms, |testbed| {
+        move |testbed| {
             testbed.recorder().saved_after(from_s).len() >= 2 || testbed.recorder().has_seen_the_end()
-        })
+        }
     }
 
     fn let_steps_pass(&mut self) {
-        self.two_steps_within(RECOVERY_LIMIT_MS);
+        self.within(RECOVERY_LIMIT_MS, self.two_more_steps());
     }
 
     fn demand_progress(&mut self, when: &str) -> Result<Option<f64>, Violation> {
         let from_s = self.testbed.now_s();
-        if !self.two_steps_within(RECOVERY_LIMIT_MS) {
-            return Err(Promise::Recovers.broken(self.stuck(&format!("no progress for 30 s {when}"))));
-        }
+        self.demand(Limit::TwoSteps, &format!("no progress for 30 s {when}"), self.two_more_steps())?;
         Ok(self.testbed.recorder().saved_after(from_s).get(1).map(|step| step.saved_at - from_s))
     }
 

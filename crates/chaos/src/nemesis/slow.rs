@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::testbed::{Node, Testbed};
-use super::{Nemesis, RECOVERY_LIMIT_MS, Remedy};
+use super::{Nemesis, Remedy};
 
 const ENDURED_MIN_S: f64 = 6.0;
 
@@ -58,7 +58,7 @@ impl<T: Testbed> Nemesis<'_, T> {
         // A fast job saves two steps before a slow part has held anything up, so it must keep saving them for a while.
         let until_s = self.testbed.now_s() + ENDURED_MIN_S;
         while self.calm && self.testbed.now_s() < until_s && !self.testbed.recorder().has_seen_the_end() {
-            if !self.two_steps_within(RECOVERY_LIMIT_MS) {
+            if self.demand_progress(&format!("despite {ailment:?}")).is_err() {
                 remedy.complaint = Some(format!("no progress for 30 s despite {ailment:?}"));
             }
         }

@@ -189,6 +189,12 @@ pub trait Testbed {
     fn revive(&mut self, node: Node);
     /// A value in the metadata store, if the store answers.
     fn record(&self, key: &str) -> Option<Vec<u8>>;
+    /// Waits at most `limit_ms` for a write of `key`, and keeps it from reaching the store, if this testbed can. Returns its sender.
+    fn hold_write(&mut self, _key: &str, _limit_ms: u64) -> Option<Node> {
+        None
+    }
+    /// Lets that write reach the store, and the answer its sender.
+    fn release_write(&mut self) {}
 
     /// Silently drops all that each first node sends to each second.
     fn cut(&mut self, pairs: &[(Node, Node)]);

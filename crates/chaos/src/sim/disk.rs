@@ -134,9 +134,13 @@ impl Drive {
         self.replace(survivors);
     }
 
+    pub fn used_bytes(&self) -> u64 {
+        self.visible.values().map(|content| content.bytes.len() as u64).sum()
+    }
+
     fn free_bytes(&self) -> u64 {
-        let used = || self.visible.values().map(|content| content.bytes.len() as u64).sum();
-        let free = self.capacity_bytes.map_or(FREE_BYTES, |capacity| capacity.saturating_sub(used()));
+        let free =
+            self.capacity_bytes.map_or(FREE_BYTES, |capacity| capacity.saturating_sub(self.used_bytes()));
         if self.full { 0 } else { free }
     }
 

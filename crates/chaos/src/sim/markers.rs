@@ -30,7 +30,7 @@ pub struct Aim {
     pub waste: Waste,
     /// The hosts that have been told that they may leave.
     pub let_go: Vec<Node>,
-    newest_step_begun: u64,
+    pub newest_step_begun: u64,
 }
 
 /// Work that a job would not have done without faults. It means nothing if there are several jobs.

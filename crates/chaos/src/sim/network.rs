@@ -43,6 +43,8 @@ pub struct Conditions {
     pub strangers: BTreeMap<(Node, Node), u64>,
     /// What is wrong with the machines' links.
     pub ailments: Vec<(Node, Ailment)>,
+    /// What each connection may have waiting at a narrow link, if that is more than a packet.
+    pub queued_bytes: usize,
     /// When each narrow link will have passed what it has taken, by machine and by whether it is the way out.
     free_at_ms: BTreeMap<(Node, bool), u64>,
     latency_ms_max: u64,
@@ -89,6 +91,16 @@ impl Links {
         }
     }
 
+    /// Resets every connection between `node` and the machines that are `others`.
+    pub fn reset_between(&self, node: Node, others: &[Node]) {
+        for pipe in self.pipes() {
+            let (from, to) = pipe.lock().ends();
+            if from == node && others.contains(&to) {
+                reset(&pipe);
+            }
+        }
+    }
+
     /// Drops a dead process and closes its connections, oldest first. Left to tokio, the order would depend on
     /// the ids of its tasks, and so on whatever else this program has run.
     pub fn bury(&self, node: Node, process: impl Sized) {
@@ -97,10 +109,7 @@ impl Links {
         drop(process);
         self.with(|wires| wires.burying = false);
         for pipe in &pipes {
-            let (from, to) = {
-                let pipe = pipe.lock();
-                (pipe.from.node, pipe.to.node)
-            };
+            let (from, to) = pipe.lock().ends();
             if from == node {
                 self.send_end(pipe);
             }
@@ -114,8 +123,20 @@ impl Links {
         self.with(|wires| wires.pipes.iter().filter_map(Weak::upgrade).collect())
     }
 
+    /// Only then do bytes wait on the sender's machine.
+    fn is_narrow(&self, pipe: &Pipe) -> bool {
+        let narrows = |(node, ailment): &(Node, Ailment)| {
+            matches!(ailment, Ailment::NarrowLink { .. }) && [pipe.from.node, pipe.to.node].contains(node)
+        };
+        self.with(|wires| wires.ailments.iter().any(narrows))
+    }
+
     fn send_end(&self, shared: &Arc<Mutex<Pipe>>) {
         let mut pipe = shared.lock();
+        if let Some(held_bytes) = pipe.held_bytes.filter(|_| !pipe.lingers && self.is_narrow(&pipe)) {
+            let sent_bytes = pipe.arrived_bytes + held_bytes;
+            pipe.bytes.truncate(sent_bytes);
+        }
         if !std::mem::replace(&mut pipe.end_sent, true) {
             self.transmit(shared, &mut pipe, self.latency_ms());
         }
@@ -166,7 +187,7 @@ impl Links {
                     held_ms += losses.map(|earlier| RETRANSMIT_MS << earlier).sum::<u64>();
                 }
                 Ailment::NarrowLink { kbit_per_s } if node == from || node == to => self.with(|wires| {
-                    bytes = bytes.min(PACKET_BYTES);
+                    bytes = bytes.min(PACKET_BYTES.max(wires.queued_bytes));
                     let free_at_ms = wires.free_at_ms.entry((node, node == from)).or_default();
                     *free_at_ms = now_ms.max(*free_at_ms) + (8 * bytes as u64).div_ceil(kbit_per_s);
                     held_ms += *free_at_ms - now_ms;
@@ -225,6 +246,8 @@ struct Pipe {
     /// Those that an ailing link has kept, and that the next delivery brings.
     held_bytes: Option<usize>,
     delivery_due: bool,
+    /// Whether all its bytes are sent even after the writer has gone.
+    lingers: bool,
     end_sent: bool,
     end_arrived: bool,
     /// The reader is gone, so the next delivery is answered by a reset.
@@ -244,6 +267,7 @@ impl Pipe {
             arrived_bytes: 0,
             held_bytes: None,
             delivery_due: false,
+            lingers: true,
             end_sent: false,
             end_arrived: false,
             abandoned: false,
@@ -251,6 +275,10 @@ impl Pipe {
             reader: None,
             writer: None,
         }
+    }
+
+    fn ends(&self) -> (Node, Node) {
+        (self.from.node, self.to.node)
     }
 
     fn wake_reader(&mut self) {
@@ -352,9 +380,8 @@ pub struct SimNetwork {
     pub links: Links,
 }
 
-#[async_trait]
-impl Network for SimNetwork {
-    async fn connect(&self, to: &str) -> io::Result<Box<dyn Stream>> {
+impl SimNetwork {
+    async fn open(&self, to: &str, lingers: bool) -> io::Result<Box<dyn Stream>> {
         let node = to.strip_prefix("node").and_then(|rest| rest.strip_suffix(":1")?.parse().ok());
         let node: Node = node.ok_or(io::ErrorKind::AddrNotAvailable)?;
         while self.links.is_cut(self.life.node, node)
@@ -373,6 +400,7 @@ impl Network for SimNetwork {
             let listener = links.with(|wires| wires.listeners.get(&node).cloned());
             Some(listener.and_then(|(far, backlog)| {
                 let (ours, theirs) = links.pair(&near, &far);
+                ours.outgoing.lock().lingers = lingers;
                 near.world.rouse(node);
                 backlog.send(theirs).is_ok().then_some(ours)
             }))
@@ -381,6 +409,17 @@ impl Network for SimNetwork {
             Some(stream) => Ok(Box::new(stream)),
             None => Err(io::ErrorKind::ConnectionRefused.into()),
         }
+    }
+}
+
+#[async_trait]
+impl Network for SimNetwork {
+    async fn connect(&self, to: &str) -> io::Result<Box<dyn Stream>> {
+        self.open(to, true).await
+    }
+
+    async fn connect_without_linger(&self, to: &str) -> io::Result<Box<dyn Stream>> {
+        self.open(to, false).await
     }
 
     async fn listen(&self, _: &str) -> io::Result<Box<dyn Listener>> {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
 use trimtab_metastore::{Entry, MetaStore, MetaStoreError};
 
 use super::network::Links;
@@ -31,6 +32,20 @@ pub struct LostStep {
     pub dropped: Option<u64>,
 }
 
+/// A swap that was sent, and has not reached the store.
+pub struct HeldSwap {
+    /// The server that sent it.
+    pub sender: Node,
+    /// The key to set.
+    pub key: String,
+    /// What it must hold.
+    pub expected: Option<Entry>,
+    /// What it is to hold.
+    pub new: Option<Entry>,
+    /// Takes the outcome, unless the sender has given up.
+    pub answer: oneshot::Sender<bool>,
+}
+
 /// The store itself.
 #[derive(Default)]
 pub struct Store {
@@ -46,8 +61,8 @@ pub struct Store {
     pub key_to_hold: Option<String>,
     /// Commits are not held.
     pub lets_commits_pass: bool,
-    /// That swap: its key, the value expected, and the new one.
-    pub held_swap: Option<(String, Option<Entry>, Option<Entry>)>,
+    /// That swap.
+    pub held_swap: Option<HeldSwap>,
     /// Each change of a job's record since the simulator last looked: the key, before, and after.
     pub moves: Vec<(String, Position, Position)>,
     /// The steps that were taken back since then, with their keys.
@@ -194,9 +209,14 @@ impl MetaStore for SimMetaStore {
         let step = |value: &Option<Entry>| Some(Position::of(value.as_ref()?)?.step);
         let passes = self.store.lock().lets_commits_pass && step(&new) > step(&expected);
         if !passes && self.store.lock().key_to_hold.take_if(|held| *held == key).is_some() {
-            self.store.lock().held_swap = Some((key, expected, new));
-            tokio::time::sleep(Duration::from_millis(TIMEOUT_MS)).await;
-            return Err(MetaStoreError("timed out".into()));
+            let (answer, outcome) = oneshot::channel();
+            self.store.lock().held_swap =
+                Some(HeldSwap { sender: self.life.node, key, expected, new, answer });
+            return tokio::select! {
+                biased;
+                Ok(is_swapped) = outcome => Ok(is_swapped),
+                () = sleep(Duration::from_millis(TIMEOUT_MS)) => Err(MetaStoreError("timed out".into())),
+            };
         }
         self.call(move |store| store.swap(key, expected, new)).await
     }

@@ -48,13 +48,15 @@ fn one_host_of_two_shows_a_running_job_though_the_server_died_with_the_other() {
 }
 
 #[test]
-#[should_panic(expected = "it can be neither cancelled nor deleted")]
-fn an_unfinished_job_can_be_removed_while_most_disks_are_full() {
-    run_on(3, 2, &[], |cluster| {
-        (0..2).for_each(|host| cluster.set_full(host, true));
-        let delete = async |leader: Leader| leader.delete_ended(&id("job"), DesiredState::Delete, None).await;
-        let is_removed =
-            order(cluster, "job", DesiredState::Cancel) || cluster.ask(LIMIT_MS, delete).is_some();
-        assert!(is_removed, "it can be neither cancelled nor deleted");
+#[should_panic(expected = "the status is withheld")]
+fn a_pool_answers_after_the_loss_of_the_larger_of_two_racks() {
+    let mut scenario = Scenario { hosts_wanted: HOSTS, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: HOSTS, racks: 2, copies: 2, ..scenario.layout };
+    scenario.weather.phase_ms_max = 150;
+    SIMULATOR.run_script(0, &scenario, &[], |cluster| {
+        await_shown(cluster, 3);
+        cluster.disrupt(&[0, 2, 4], Disruption::CutPower);
+        cluster.wait(10_000);
+        assert!(status(cluster, "job").is_some(), "the status is withheld");
     });
 }

@@ -6,7 +6,9 @@ mod majority;
 mod orders;
 mod random;
 mod random_orders;
+mod revocations;
 mod steps;
+mod witnesses;
 
 use std::sync::LazyLock;
 use std::time::Duration;

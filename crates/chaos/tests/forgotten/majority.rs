@@ -63,6 +63,49 @@ fn miss_the_growth_from(hosts: usize) {
     });
 }
 
+#[test]
+fn hosts_that_join_before_a_leader_has_its_quorum_vote_as_soon_as_they_are_shown() {
+    grow_and_lose_the_old_hosts(|cluster| {
+        restart_all_but(cluster, &[0, 1]);
+        cluster.wait(10_000);
+    });
+}
+
+#[test]
+fn hosts_that_join_during_a_leaders_first_revision_vote_as_soon_as_they_are_shown() {
+    grow_and_lose_the_old_hosts(|cluster| {
+        restart_all_but(cluster, &[2, 3, 4]);
+        let register = cluster.record("register");
+        cluster.poll_until("it writes a revision", 1, |it| it.record("register") != register);
+    });
+}
+
+/// A pool of hosts 0 and 1 is given to `restart`, after which all five are started.
+fn grow_and_lose_the_old_hosts(restart: impl FnOnce(&mut Scripted<'_>)) {
+    run(2, &[], |cluster| {
+        cluster.disrupt(&[2, 3, 4], Disruption::Kill);
+        for host in 2..HOSTS {
+            let forget = move |leader: Leader| async move { leader.forget(&host_id(host)).await };
+            assert!(cluster.ask(LIMIT_MS, forget).is_some());
+        }
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        (0..HOSTS).for_each(|host| _ = cluster.set_ailing(host, Ailment::SlowDisk { sync_ms: 100 }, true));
+        let are_shown = cluster.begin_request(async |leader: Leader| {
+            while leader.list_hosts()?.iter().filter(|it| it.is_current && it.info.is_some()).count() < HOSTS
+            {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            Ok(())
+        });
+        restart(cluster);
+        start_all_but(cluster, &[]);
+        cluster.poll_until("all are shown", 1, |_| are_shown.lock().is_some());
+        restart_all_but(cluster, &[0, 1]);
+        assert!(cluster.ask(LIMIT_MS, async |leader: Leader| leader.check_quorum()).is_some());
+    });
+}
+
 fn saves_within_the_limit(cluster: &mut Scripted<'_>) -> bool {
     let before = cluster.committed_step().unwrap();
     (0..LIMIT_MS / 500).any(|_| {

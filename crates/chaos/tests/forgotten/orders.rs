@@ -668,3 +668,71 @@ fn a_fork_whose_submission_no_disk_holds_has_no_status_until_one_does() {
         assert!(state(cluster, "fork").is_ok());
     });
 }
+
+#[test]
+fn an_unfinished_job_can_be_removed_only_while_most_disks_are_full() {
+    run_on(3, 3, &[], |cluster| {
+        let delete = async |leader: Leader| leader.delete_ended(&id("job"), DesiredState::Delete, None).await;
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(LIMIT_MS);
+        cluster.take_free_room(0);
+        assert!(cluster.ask(LIMIT_MS, delete).is_none(), "it could have been cancelled first");
+        cluster.take_free_room(1);
+        assert!(!order(cluster, "job", DesiredState::Run));
+        assert!(cluster.ask(LIMIT_MS, delete).is_some(), "it can be neither cancelled nor deleted");
+    });
+}
+
+#[test]
+fn a_running_job_can_be_removed_while_most_disks_are_full() {
+    run_on(3, 2, &[], |cluster| {
+        (0..2).for_each(|host| cluster.take_free_room(host));
+        let delete = async |leader: Leader| leader.delete_ended(&id("job"), DesiredState::Delete, None).await;
+        let is_removed =
+            order(cluster, "job", DesiredState::Cancel) || cluster.ask(LIMIT_MS, delete).is_some();
+        assert!(is_removed, "it can be neither cancelled nor deleted");
+    });
+}
+
+#[test]
+fn a_job_can_be_given_up_on_full_disks_although_no_order_has_failed_yet() {
+    run_on(3, 3, &[], |cluster| {
+        let may_go = async |leader: Leader| leader.may_be_given_up(&id("job")).await;
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(LIMIT_MS);
+        // These disks look full, and can still store a cancel.
+        cluster.set_disk_capacity(1 << 20);
+        cluster.wait(LIMIT_MS);
+        assert_eq!(cluster.ask(LIMIT_MS, may_go), Some(false));
+        cluster.wait(LIMIT_MS);
+        (0..2).for_each(|host| cluster.take_free_room(host));
+        assert_eq!(cluster.ask(LIMIT_MS, may_go), Some(true));
+        let delete = async |leader: Leader| leader.delete_ended(&id("job"), DesiredState::Delete, None).await;
+        assert!(cluster.ask(LIMIT_MS, delete).is_some());
+    });
+}
+
+#[test]
+fn no_job_is_given_up_because_another_request_is_trying_the_disks() {
+    run_on(3, 3, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(LIMIT_MS);
+        cluster.set_disk_capacity(1 << 20);
+        cluster.wait(LIMIT_MS);
+        for delay_ms in 0..40 {
+            let ask_at_once = move |leader: Leader| async move {
+                let job = id("job");
+                let later = async {
+                    tokio::time::sleep(std::time::Duration::from_millis(delay_ms)).await;
+                    tokio::join!(
+                        leader.may_be_given_up(&job),
+                        leader.delete_ended(&job, DesiredState::Delete, None)
+                    )
+                };
+                let (first, (second, deletion)) = tokio::join!(leader.may_be_given_up(&job), later);
+                Ok([first?, second?, deletion.is_ok()])
+            };
+            assert_eq!(cluster.ask(LIMIT_MS, ask_at_once), Some([false; 3]), "after {delay_ms} ms");
+        }
+    });
+}

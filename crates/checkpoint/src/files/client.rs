@@ -15,9 +15,11 @@ use trimtab_net::{Activity, Endpoint, Purpose, Receiver, Sender};
 
 use super::{
     BlobStore, BlobStoreError, DiskLimit, DiskListing, Extent, File, FileId, KnownFiles, Source,
+    arrivals::Arrivals,
     hedging::Hedging,
     large,
     messages::{Envelope, FILE_BYTES_MAX, Peer, Reply, Request},
+    precedence::{Claim, Load},
 };
 use crate::{HostId, JobId};
 
@@ -68,22 +70,45 @@ pub struct FileClient {
     endpoint: Endpoint,
     own: Option<BlobStore>,
     limit: Option<DiskLimit>,
+    load: Option<Arc<Load>>,
+    pub(super) claim: Arc<Claim>,
     gives_way_to: Option<Communicator>,
     idle: Arc<Mutex<IdleLinks>>,
     hedging: Arc<Hedging>,
     activity: Arc<Activity>,
+    pub(super) arrivals: Arrivals,
 }
 
 impl FileClient {
     /// Creates a client. Requests for the local host go directly to `own`, without the network.
     pub fn new(endpoint: Endpoint, own: Option<BlobStore>) -> Self {
-        let (idle, hedging, activity) = Default::default();
-        Self { endpoint, own, limit: None, gives_way_to: None, idle, hedging, activity }
+        let (idle, hedging, activity, arrivals, load, claim) = Default::default();
+        Self {
+            endpoint,
+            own,
+            limit: None,
+            gives_way_to: None,
+            idle,
+            hedging,
+            activity,
+            arrivals,
+            load,
+            claim,
+        }
     }
 
     /// Whether any byte of an answer has reached this client or its clones since the last call.
     pub fn take_has_heard(&self) -> bool {
         self.activity.heard.swap(false, Relaxed)
+    }
+
+    /// The same client, but with a count of its own of what it receives.
+    pub(super) fn counting_anew(&self) -> Self {
+        Self { activity: Arc::default(), ..self.clone() }
+    }
+
+    pub(super) fn received_bytes(&self) -> u64 {
+        self.activity.frame_bytes.load(Relaxed)
     }
 
     /// The same client, but a disk refuses what it stores if that would take the file's job past `limit`.
@@ -94,6 +119,17 @@ impl FileClient {
     /// The same client, but it sends slowly while the messages of `mesh` wait for the network.
     pub fn giving_way_to(&self, mesh: &Communicator) -> Self {
         Self { gives_way_to: Some(mesh.clone()), ..self.clone() }
+    }
+
+    /// The same client, for a generation that must read `sources` before its experts can serve.
+    pub fn loading<'a>(&self, sources: impl Iterator<Item = &'a Source>) -> Self {
+        let load = Load::new(sources, self.own.as_ref().map(BlobStore::host));
+        Self { load: Some(load.into()), ..self.clone() }
+    }
+
+    /// From now on, the service that has this client delays no copy for such a generation.
+    pub fn hold_nothing_back(&self) {
+        self.claim.refuse_all();
     }
 
     /// Stores a file durably on `peer`.
@@ -163,7 +199,27 @@ impl FileClient {
 
     /// Has `peer` fetch a file from one of `holders` and store it durably.
     pub async fn copy(&self, peer: &Peer, id: &FileId, holders: &[Peer]) -> Result<(), FileError> {
-        self.order(peer, Request::Copy(id.clone(), holders.to_vec())).await
+        self.counted_copy(peer, id, holders, &AtomicU64::default()).await
+    }
+
+    /// The same. While `peer` is at work, this raises `arrived_bytes` to what it says it has received.
+    pub async fn counted_copy(
+        &self,
+        peer: &Peer,
+        id: &FileId,
+        holders: &[Peer],
+        arrived_bytes: &AtomicU64,
+    ) -> Result<(), FileError> {
+        let request = Request::Copy(id.clone(), holders.to_vec());
+        self.counted_call(peer, request, Bytes::new(), arrived_bytes).await.map(drop)
+    }
+
+    /// The files that `peer` is copying, each with the holders that it was given. To order the same copy sends nothing twice.
+    pub async fn arriving_at(&self, peer: &Peer) -> Result<Vec<(FileId, Vec<Peer>)>, FileError> {
+        match self.call(peer, Request::Arrivals, Bytes::new()).await? {
+            (Reply::Arriving(routes), _) => Ok(routes),
+            _ => Err(FileError::Unreachable(peer.id.clone(), "it answered out of turn".into())),
+        }
     }
 
     /// Has `peer` durably store its copy of `from` under the name `to` as well.
@@ -251,10 +307,12 @@ impl FileClient {
         range: Range<u64>,
         hash: Hash,
     ) -> Result<Bytes, FileError> {
+        let reader = self.load.as_ref().map(|load| load.as_reader_of(&peer.id)).unwrap_or_default();
         let bytes = match self.own(peer) {
             Some(blob_store) => blob_store.read(id, range).await.map_err(refused_by(peer))?,
-            None => self.call(peer, Request::Read(id.clone(), range), Bytes::new()).await?.1,
+            None => self.call(peer, Request::Read(id.clone(), range, reader), Bytes::new()).await?.1,
         };
+        self.load.iter().for_each(|load| load.note_arrival(&peer.id, bytes.len()));
         if large::hash(&bytes).await == hash {
             return Ok(bytes);
         }
@@ -276,7 +334,7 @@ impl FileClient {
         peer: &Peer,
         request: Request,
         payload: Bytes,
-        file_count: &AtomicU64,
+        progress: &AtomicU64,
     ) -> Result<(Reply, Bytes), FileError> {
         let unreachable = |why: String| FileError::Unreachable(peer.id.clone(), why);
         let message = (peer.id.clone(), self.limit, request);
@@ -287,9 +345,10 @@ impl FileClient {
                 Some(link) => link,
                 None => self.dial(peer).await.map_err(unreachable)?,
             };
+            link.receiver.report_to(self.activity.clone());
             let asked_at = Instant::now();
             let pause = || self.gives_way_to.as_ref()?.has_backlog().then_some(GIVE_WAY_FOR);
-            match round_trip(&mut link, &message, payload.clone(), &pause, file_count).await {
+            match round_trip(&mut link, &message, payload.clone(), &pause, progress).await {
                 Ok((Reply::WrongHost, _)) => return Err(unreachable("another host has its address".into())),
                 Ok((reply, bytes)) => {
                     self.keep_idle(peer, link);
@@ -316,7 +375,6 @@ impl FileClient {
         let (mut sender, mut receiver) = connection.split();
         sender.set_timeout(Some(PEER_TIMEOUT));
         receiver.set_timeout(Some(PEER_TIMEOUT));
-        receiver.report_to(self.activity.clone());
         Ok(Link { sender, receiver, used_at: Instant::now() })
     }
 
@@ -350,14 +408,14 @@ async fn round_trip(
     message: &Envelope,
     payload: Bytes,
     pause: &(dyn Fn() -> Option<Duration> + Sync),
-    file_count: &AtomicU64,
+    progress: &AtomicU64,
 ) -> Result<(Reply, Bytes), String> {
     link.sender.send_paced(message, payload, pause).await.map_err(|error| error.to_string())?;
     // The peer bounds its own waits for the disk, so its keepalives cannot go on for ever.
     loop {
         match link.receiver.receive(FILE_BYTES_MAX).await.map_err(|error| error.to_string())? {
             (Reply::Working, _) => {}
-            (Reply::WorkingAmong(count), _) => _ = file_count.fetch_max(count, Relaxed),
+            (Reply::Progress(count), _) => _ = progress.fetch_max(count, Relaxed),
             answer => return Ok(answer),
         }
     }

@@ -3,8 +3,11 @@
 use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use trimtab_net::Since;
 
+use super::arrivals::Route;
 use super::changes::Changes;
+use super::precedence::Reader;
 use super::{BlobStoreError, DiskLimit, DiskListing, FileId, Source};
 use crate::{HostId, JobId};
 
@@ -27,13 +30,13 @@ pub(super) type Envelope = (HostId, Option<DiskLimit>, Request);
 pub(super) enum Request {
     /// Store the payload.
     Put(FileId),
-    Read(FileId, Range<u64>),
+    Read(FileId, Range<u64>, #[serde(with = "Since::<16>")] Reader),
     Check(FileId),
     /// With the fencing token of the listing that it was decided from, if there was one.
     Remove(Vec<FileId>, Option<u64>),
     /// If the flag is set, the removals that were decided from earlier listings are fenced off first.
     List(Option<JobId>, bool),
-    /// Fetch the file from one of these peers, and store it.
+    /// Fetch the file from one of these peers, and store it, even if the caller goes away.
     Copy(FileId, Vec<Peer>),
     /// Store the content of the first file under the second name too.
     Link(FileId, FileId),
@@ -45,6 +48,8 @@ pub(super) enum Request {
     Name(Option<JobId>),
     /// Like `List` of all jobs, from a caller that has the listing with this number.
     ListChanges(Option<u64>, bool),
+    /// Name the copies that are under way. Protocol 15 added this.
+    Arrivals,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,7 +61,8 @@ pub(super) enum Reply {
     /// Another host now has this address. Storing the file here would break the planned placement of copies.
     WrongHost,
     Named(Vec<FileId>),
-    /// Like `Working`, from a host that has so many files.
-    WorkingAmong(u64),
+    /// Like `Working`, with the bytes of a copy that have arrived, or else the number of the host's files.
+    Progress(u64),
     Changed(Changes),
+    Arriving(Vec<Route>),
 }

@@ -4,6 +4,7 @@
 //! manifest. No disk has to be trusted: an old or copied disk can lack files, but cannot supply wrong ones.
 
 mod acknowledged;
+mod arrivals;
 mod blob_store;
 mod changes;
 mod client;
@@ -15,6 +16,7 @@ mod hedging;
 mod identity;
 mod large;
 mod messages;
+mod precedence;
 mod service;
 mod source;
 mod synced;

@@ -12,6 +12,8 @@ use super::messages::{Envelope, FILE_BYTES_MAX, Reply, Request};
 use super::{BlobStore, BlobStoreError, DiskLimit, File, FileClient, Replay};
 
 const WORKING_NOTICE: Duration = Duration::from_secs(1);
+/// A hand-over judges its pace by these.
+const COPYING_NOTICE: Duration = Duration::from_millis(200);
 /// A connection that nobody has used for this long is closed.
 const IDLE: Duration = Duration::from_secs(300);
 
@@ -25,26 +27,50 @@ pub async fn serve(
     let (mut sender, mut receiver) = connection.split();
     receiver.set_timeout(Some(IDLE));
     while let Ok(((host, limit, request), payload)) = receiver.receive::<Envelope>(FILE_BYTES_MAX).await {
+        let arrival = match &request {
+            Request::Copy(id, holders) => Some(client.arrivals.join((id.clone(), holders.clone()), &client)),
+            _ => None,
+        };
+        let notices_apart = if arrival.is_some() { COPYING_NOTICE } else { WORKING_NOTICE };
+        let reader = match &request {
+            Request::Read(id, _, reader) if id.kind.is_state() => Some(*reader),
+            _ => None,
+        };
+        client.claim.note_read(reader);
         let work = async {
             if host != *blob_store.host() {
                 return (Reply::WrongHost, Bytes::new());
             }
+            client.claim.await_turn(reader).await;
             let answer = answer(&blob_store, &client, &*replay, limit, request, payload).await;
             answer.unwrap_or_else(|error| (Reply::Failed(error), Bytes::new()))
         };
         let mut work = std::pin::pin!(work);
         loop {
-            let finished = tokio::time::timeout(WORKING_NOTICE, &mut work).await;
+            let finished = tokio::time::timeout(notices_apart, &mut work).await;
             let is_last = finished.is_ok();
-            let (reply, payload) = finished.unwrap_or_else(|_| match blob_store.file_count() {
+            let progress =
+                || arrival.as_ref().map_or_else(|| blob_store.file_count(), |it| it.received_bytes());
+            let (reply, payload) = finished.unwrap_or_else(|_| match progress() {
                 0 => (Reply::Working, Bytes::new()),
-                count => (Reply::WorkingAmong(count), Bytes::new()),
+                count => (Reply::Progress(count), Bytes::new()),
             });
             let is_listing = matches!(reply, Reply::Listed(_) | Reply::Changed(_) | Reply::Named(_));
-            let send = async move { Ok(sender.send(&reply, payload).await.map(|()| sender)) };
+            let claim = client.claim.clone();
+            let pause = move || {
+                claim.note_read(reader.filter(|_| is_last));
+                claim.pause(reader)
+            };
+            let send = async move { Ok(sender.send_paced(&reply, payload, &pause).await.map(|()| sender)) };
             // Encoding a listing takes long too.
             let sent = if is_listing { blob_store.compute(send).await } else { send.await };
-            let Ok(Ok(idle)) = sent else { return };
+            let Ok(Ok(idle)) = sent else {
+                // The next leader needs the same copy, and a notice may be too short to send it again.
+                if arrival.is_some() && !is_last {
+                    work.await;
+                }
+                return;
+            };
             sender = idle;
             if is_last {
                 break;
@@ -65,7 +91,7 @@ async fn answer(
         blob_store.fence_removals().await;
     }
     match request {
-        Request::Read(id, range) => return Ok((Reply::Done, blob_store.read(&id, range).await?)),
+        Request::Read(id, range, _) => return Ok((Reply::Done, blob_store.read(&id, range).await?)),
         Request::ListChanges(known, _) => {
             return Ok((Reply::Changed(blob_store.changes(known).await?), Bytes::new()));
         }
@@ -96,9 +122,10 @@ async fn answer(
             return Ok((Reply::Done, replay.replay(payload, vec![source]).await?));
         }
         Request::Copy(id, holders) => {
-            let file = client.fetch(&id, &holders).await.map_err(|_| BlobStoreError::Absent)?;
-            blob_store.put(&file, limit).await?;
+            let arrival = client.arrivals.join((id, holders), client);
+            blob_store.put(arrival.file().await.ok_or(BlobStoreError::Absent)?, limit).await?;
         }
+        Request::Arrivals => return Ok((Reply::Arriving(client.arrivals.routes()), Bytes::new())),
     }
     Ok((Reply::Done, Bytes::new()))
 }

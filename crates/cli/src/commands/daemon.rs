@@ -62,12 +62,21 @@ impl Daemon {
             .transpose()?)
     }
 
-    /// Fails if this host is bound to no machine, and may have been given the room of one that is bound to this machine. Call
-    /// this before [`Daemon::claim_id`], which binds it.
-    pub fn check_displaces_no_host(&self) -> Outcome {
+    /// Fails if this host is bound to another machine, or to none and may have been given the room of one that is bound to
+    /// this machine. Call this before [`Daemon::claim_id`], which binds it.
+    pub fn check_machine(&self) -> Outcome {
         let Some(folder) = &self.register else { return Ok(()) };
-        if Presence::last(&folder.join(self.id()?.as_str())).is_some() {
-            return Ok(());
+        let id = self.id()?;
+        match Presence::last(&folder.join(id.as_str())).filter(|_| Role::Host.has(id.as_str())) {
+            Some(last) if last.names_this_machine() => return Ok(()),
+            Some(Presence { machine, .. }) => {
+                return Err(Failure::other(format!(
+                    "this host has its disk on {machine}, but was started on {}; if that machine will not return, run \
+                     `trimtab drain {id} --forget --dir DIR`",
+                    machine_name()
+                )));
+            }
+            None => {}
         }
         match presence::absent_from_this_machine(folder).iter().find(|id| Role::Host.has(id)) {
             None => Ok(()),

@@ -63,14 +63,7 @@ fn parse_source(argument: &str) -> Result<(String, PathBuf), &'static str> {
 
 pub fn run(command: Command, output: Output) -> Outcome {
     let data = match command {
-        Command::Prepare(mut args) => {
-            let is_a_folder = |path: &&PathBuf| path.extension().is_none_or(|it| it != "json");
-            if let Some(name) = args.tokenizer.as_ref().filter(is_a_folder).and_then(|path| HubName::of(path))
-            {
-                args.tokenizer = Some(name.fetch()?.folder);
-            }
-            prepare_with_bar(args, output)
-        }
+        Command::Prepare(args) => prepare_with_bar(vocabulary(&args)?, args, output),
         Command::Verify { path } => {
             Dataset::open_for_transfer(&path).and_then(|data| data.verify_all().map(|()| data))
         }
@@ -82,11 +75,20 @@ pub(super) fn failure(error: DataError) -> Failure {
     if error.is_bad_input() { Failure::BadInput(error.into()) } else { error.into() }
 }
 
-fn prepare_with_bar(args: PrepareArgs, output: Output) -> Result<Dataset, DataError> {
-    let vocabulary = match args.from {
-        Some(old) => Vocabulary::Dataset(Dataset::open_for_transfer(&old)?.into()),
-        None => args.tokenizer.map_or(Vocabulary::Size(args.vocab), Vocabulary::File),
-    };
+fn vocabulary(args: &PrepareArgs) -> Outcome<Vocabulary> {
+    if let Some(old) = &args.from {
+        return Ok(Vocabulary::Dataset(Dataset::open_for_transfer(old).map_err(failure)?.into()));
+    }
+    let Some(path) = &args.tokenizer else { return Ok(Vocabulary::Size(args.vocab)) };
+    let name = HubName::of(path).filter(|_| path.extension().is_none_or(|it| it != "json"));
+    Ok(match name.map(|name| name.fetch()).transpose()? {
+        Some(model) if model.lacks_tool_use_template() => Vocabulary::FileWithoutToolUse(model.folder),
+        Some(model) => Vocabulary::File(model.folder),
+        None => Vocabulary::File(path.clone()),
+    })
+}
+
+fn prepare_with_bar(vocabulary: Vocabulary, args: PrepareArgs, output: Output) -> Result<Dataset, DataError> {
     let PrepareArgs { sources, field, separator, chat_template, .. } = args;
     let recipe = Recipe { sources, vocabulary, field, separator, chat_template };
     let bar = ProgressBar::new_spinner().with_message("listing files");

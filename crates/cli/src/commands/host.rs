@@ -108,6 +108,12 @@ pub struct Args {
     // model. No journal entry covers the flag; journal/decisions/pytorch/sandbox.md has the sandbox.
     #[arg(long, conflicts_with = "python")]
     no_python: bool,
+    /// Where no sandbox works, run an administrator's code with this host's own rights
+    // It lets a host in a default container train a PyTorch model. There is no gain to measure. It is off because such code
+    // can read the pool's secret and every job's files. The launcher turns it on, since its hosts run as the pool's
+    // administrator. See journal/bugs/pytorch/e30-unconfined-code-of-an-administrator.md.
+    #[arg(long)]
+    allow_unconfined_code: bool,
 }
 
 impl Args {
@@ -119,7 +125,11 @@ impl Args {
         let default = find_program("python3").filter(|_| self.python.is_empty() && !self.no_python);
         let named = self.python.iter().map(|python| (python.name.clone(), python.path.clone()));
         let environments = named.chain(default.map(|path| ("default".into(), path))).collect();
-        PythonConfig { environments, private_paths: self.daemon.private_paths() }
+        PythonConfig {
+            environments,
+            private_paths: self.daemon.private_paths(),
+            allows_unconfined_code: self.allow_unconfined_code,
+        }
     }
 }
 
@@ -134,7 +144,7 @@ pub fn run(args: Args) -> Outcome {
 
 async fn serve(args: Args) -> Outcome {
     if args.yield_machine {
-        args.daemon.check_displaces_no_host()?;
+        args.daemon.check_machine()?;
     }
     args.daemon.close_folder();
     let address = match &args.listen {

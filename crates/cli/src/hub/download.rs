@@ -19,6 +19,7 @@ use trimtab_launcher::failure::{Failure, Outcome};
 use super::{CACHE_VARIABLE, Listed, settings};
 
 const SILENCE_MAX: Duration = Duration::from_secs(60);
+const AT_ONCE: Duration = Duration::from_secs(5);
 /// After each attempt that has brought nothing new. transformers makes as many.
 const PAUSES_MS: [u64; 5] = [500, 1000, 2000, 4000, 8000];
 /// The hub counts requests in windows of this length.
@@ -52,6 +53,12 @@ pub fn listing<T: DeserializeOwned + Send>(url: &str) -> Outcome<T> {
         })
     };
     repeat(url, attempt, || 0)
+}
+
+/// A small file, if the hub gives it at the first attempt and without delay.
+pub fn at_once(url: &str) -> Option<Vec<u8>> {
+    let fetch = async || Some(send(url, 0).await.ok()?.bytes().await.ok()?.to_vec());
+    repeat(url, async || Ok(tokio::time::timeout(AT_ONCE, fetch()).await.ok().flatten()), || 0).ok()?
 }
 
 /// Appends to `file` what it lacks of the `listed` one.

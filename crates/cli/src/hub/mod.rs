@@ -4,8 +4,10 @@
 //! - A name is pinned to the commit that it meant when it was first fetched, so a job file goes on meaning the same weights.
 //! - A file appears only once it is whole, and a model whose files are all there needs no network.
 //! - The folder has every file that decides which weights and tokens transformers takes, so it is judged like any other.
+//!   Offline, it may lack the further chat templates, which earlier releases did not fetch.
 //! - Only settings, the tokenizer and safetensors are fetched, and no name from the hub leads out of the folder.
 
+mod cut_short;
 mod download;
 mod partial;
 mod settings;
@@ -107,6 +109,12 @@ impl HubName {
         Ok(snapshot)
     }
 
+    /// Whether the name is pinned to the model in `folder`. This needs no network.
+    pub fn is_pinned_to(&self, folder: &Path) -> bool {
+        let pinned = self.pinned().and_then(|listing| Ok(self.home()?.join(listing.sha).canonicalize()?));
+        pinned.is_ok_and(|it| it == folder)
+    }
+
     /// The listing that the name is pinned to. `None` if there is none yet, and the hub may not be asked.
     fn listing(&self) -> Outcome<Option<Listing>> {
         match self.pin_path()?.exists() {
@@ -147,6 +155,23 @@ impl HubName {
         let theirs = self.in_cache_of_transformers().map(|(_, folder)| folder);
         for folder in theirs.as_deref().into_iter().chain([folder]).filter(|it| it.is_dir()) {
             names.extend(pretrained::names_in(folder)?);
+        }
+        // transformers keeps only what it has needed, and marks what it has asked for in vain.
+        let marks = theirs
+            .as_deref()
+            .and_then(|it| Some(it.parent()?.with_file_name(".no_exist").join(&self.revision)));
+        let is_known =
+            |name: &str| names.contains(name) || marks.as_ref().is_some_and(|it| it.join(name).exists());
+        let has_older_files = names.iter().any(|name| pretrained::is_older_vocabulary(name));
+        let needed =
+            [pretrained::CONFIG_FILE].into_iter().chain((!has_older_files).then_some(TOKENIZER_FILE));
+        if let Some(name) = needed.into_iter().find(|name| !is_known(name)) {
+            return Err(Failure::bad_input(format!(
+                "the cache of transformers has {} without its {name}, and HF_HUB_OFFLINE forbids fetching that; load its \
+                 tokenizer once with AutoTokenizer, or unset the variable. If it has no tokenizer, name the folder {}",
+                self.repository,
+                theirs.as_deref().unwrap_or(folder).display()
+            )));
         }
         Ok(names.into_iter().map(|rfilename| Listed { rfilename, ..Listed::default() }).collect())
     }
@@ -195,27 +220,50 @@ impl Snapshot {
         BTreeSet::from_iter(index.weight_map.values()).into_iter().try_for_each(|name| self.fetch(name))
     }
 
+    /// Whether the model has a template for tools that could not be fetched.
+    pub fn lacks_tool_use_template(&self) -> bool {
+        self.listed(pretrained::TOOL_USE_FILE).is_some()
+            && !self.folder.join(pretrained::TOOL_USE_FILE).exists()
+    }
+
     fn listed(&self, name: &str) -> Option<&Listed> {
         self.files.iter().find(|file| file.rfilename == name && name.split('/').all(is_plain))
     }
 
-    /// Writes a file of the folder, unless it exists.
+    /// Writes a file of the folder, unless it is there already.
     fn fetch(&self, name: &str) -> Outcome {
         let HubName { repository, revision } = &self.name;
         let (address, to) = (format!("{repository}/resolve/{revision}"), self.folder.join(name));
         let url = settings::url_of(&format!("{address}/{name}"));
+        let mark = self.name.home()?.join(".whole").join(revision).join(name);
+        if self.listed(name).is_some_and(|listed| cut_short::is_cut_short(&to, listed, &url, &mark)) {
+            let removed = fs::remove_file(&to).or_else(|error| if to.exists() { Err(error) } else { Ok(()) });
+            removed.with_context(|| unwritable(&to))?;
+        }
         match self.listed(name) {
-            Some(_) if to.exists() => Ok(()),
+            Some(_) if to.exists() => return Ok(()),
             listed if settings::is_offline() => {
                 let theirs = listed.and(self.name.in_cache_of_transformers());
-                let file = theirs.and_then(|(_, folder)| File::open(folder.join(name)).ok());
-                write(&to, file.ok_or_else(|| offline(&url))?)
+                match theirs.and_then(|(_, folder)| File::open(folder.join(name)).ok()) {
+                    Some(file) => write(&to, file)?,
+                    None if name.starts_with(pretrained::TEMPLATES_FOLDER) => {
+                        tracing::warn!(
+                            "HF_HUB_OFFLINE forbids fetching {url}, so what you make of this model lacks it"
+                        );
+                        return Ok(());
+                    }
+                    None => return Err(offline(&url)),
+                }
             }
-            Some(listed) => fill(&to, |file| download::complete(file, &url, listed)),
-            None => Err(Failure::bad_input(format!(
-                "the hub has no {name:?} in {address}; name a model with safetensors weights"
-            ))),
+            Some(listed) => fill(&to, |file| download::complete(file, &url, listed))?,
+            None => {
+                return Err(Failure::bad_input(format!(
+                    "the hub has no {name:?} in {address}; name a model with safetensors weights"
+                )));
+            }
         }
+        cut_short::set_mark(&mark);
+        Ok(())
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
+use std::sync::LazyLock;
 
 use trimtab_host::MemoryMeter;
 
@@ -93,16 +95,46 @@ pub fn limit_bytes() -> u64 {
     let machine = rustix::system::sysinfo();
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = super::cgroup::memory_limits(Path::new("/sys/fs/cgroup"), &groups).into_iter();
-    (limits.chain(granted_bytes(|name| std::env::var(name).ok()?.parse().ok())))
+    (limits.chain(granted_bytes(|name| std::env::var(name).ok()?.parse().ok(), ask_about_slurm_step)))
         .fold(machine.totalram * u64::from(machine.mem_unit), u64::min)
 }
 
-/// What the numbers in the environment say that a scheduler has granted. It need not enforce that with a cgroup.
-fn granted_bytes(variable: impl Fn(&str) -> Option<u64>) -> Option<u64> {
-    let by_cpus = || variable("SLURM_MEM_PER_CPU")?.checked_mul(variable("SLURM_CPUS_ON_NODE")?);
-    let of_slurm = variable("SLURM_MEM_PER_NODE").or_else(by_cpus).map(|mib| mib.saturating_mul(1 << 20));
-    // To Slurm, 0 is the whole machine. The other variable is set by our Ray task, and by a task of a Slurm step.
-    [of_slurm, variable("TRIMTAB_MEMORY_BYTES")].into_iter().flatten().filter(|&bytes| bytes > 0).min()
+/// What a scheduler has granted, by the numbers in the environment and by Slurm's account of this `step`. It need not
+/// enforce that with a cgroup.
+fn granted_bytes(variable: impl Fn(&str) -> Option<u64>, step: impl Fn() -> Option<String>) -> Option<u64> {
+    let cpus = variable("SLURM_CPUS_ON_NODE");
+    let by_cpus = || variable("SLURM_MEM_PER_CPU")?.checked_mul(cpus?);
+    let of_allocation =
+        variable("SLURM_MEM_PER_NODE").or_else(by_cpus).map(|mib| mib.saturating_mul(1 << 20));
+    // This variable is set by our Ray task, and by a task of a Slurm step.
+    let of_step = variable("TRIMTAB_MEMORY_BYTES").or_else(|| step_bytes_on_this_node(&step()?, cpus));
+    // To Slurm, 0 is the whole machine.
+    [of_allocation, of_step].into_iter().flatten().filter(|&bytes| bytes > 0).min()
+}
+
+/// A step's environment has at most the memory of its allocation, so only `scontrol` knows its own.
+fn ask_about_slurm_step() -> Option<String> {
+    static ANSWER: LazyLock<Option<String>> = LazyLock::new(|| {
+        let step =
+            format!("{}.{}", std::env::var("SLURM_JOB_ID").ok()?, std::env::var("SLURM_STEP_ID").ok()?);
+        String::from_utf8(Command::new("scontrol").args(["show", "step", &step]).output().ok()?.stdout).ok()
+    });
+    ANSWER.clone()
+}
+
+/// Reads a field such as `TRES=cpu=4,mem=1.50G,node=2`, for a node that has `cpus` of those processors.
+fn step_bytes_on_this_node(step: &str, cpus: Option<u64>) -> Option<u64> {
+    let resources = step.split_whitespace().find_map(|field| field.strip_prefix("TRES="))?;
+    let text = |key| resources.split(',').find_map(|it: &str| it.strip_prefix(key));
+    let count = |key| text(key)?.parse::<f64>().ok();
+    let in_unit =
+        |(unit, power)| Some(text("mem=")?.strip_suffix(unit)?.parse::<f64>().ok()? * 1024f64.powi(power));
+    let mib = ['M', 'G', 'T'].into_iter().zip(0..).find_map(in_unit)?;
+    // It does not say whether the memory is divided by nodes or by processors.
+    let by_cpus = cpus.zip(count("cpu=")).map_or(mib, |(here, all)| mib * here as f64 / all);
+    let mib = by_cpus.min(mib / count("node=")?);
+    // A node whose memory is not configured counts as having 1 MiB.
+    (mib > 1.0).then_some((mib as u64) << 20)
 }
 
 #[cfg(test)]
@@ -119,11 +151,35 @@ mod tests {
 
     #[test]
     fn slurm_and_ray_limit_the_memory_without_a_cgroup() {
-        let with =
-            |set: &[(&str, u64)]| granted_bytes(|name| set.iter().find(|it| it.0 == name).map(|it| it.1));
+        let with = |set: &[(&str, u64)]| {
+            granted_bytes(|name| set.iter().find(|it| it.0 == name).map(|it| it.1), || None)
+        };
         assert_eq!([with(&[]), with(&[("SLURM_MEM_PER_NODE", 0)])], [None; 2]);
         assert_eq!(with(&[("SLURM_MEM_PER_NODE", 1024)]), Some(1 << 30));
         assert_eq!(with(&[("SLURM_MEM_PER_CPU", 1024), ("SLURM_CPUS_ON_NODE", 8)]), Some(8 << 30));
         assert_eq!(with(&[("SLURM_MEM_PER_NODE", 1024), ("TRIMTAB_MEMORY_BYTES", 5)]), Some(5));
+    }
+
+    #[test]
+    #[should_panic(expected = "it has only an even share")]
+    fn the_larger_node_of_an_uneven_slurm_step_has_the_memory_of_all_its_processors() {
+        let set = [("SLURM_MEM_PER_CPU", 200), ("SLURM_CPUS_ON_NODE", 3)];
+        let step = || Some("TRES=cpu=4,mem=800M,node=2".to_owned());
+        let bytes = granted_bytes(|name| set.iter().find(|it| it.0 == name).map(|it| it.1), step);
+        assert_ne!(bytes, Some(400 << 20), "it has only an even share");
+        assert_eq!(bytes, Some(600 << 20));
+    }
+
+    #[test]
+    fn a_slurm_step_has_its_own_grant() {
+        let mib = |tres, cpus| {
+            step_bytes_on_this_node(&format!("Nodes=1\n TRES={tres} A=b"), Some(cpus)).map(|it| it >> 20)
+        };
+        assert_eq!(mib("cpu=1,mem=700M,node=1", 1), Some(700));
+        assert_eq!([1, 3].map(|cpus| mib("cpu=4,mem=1.50G,node=2", cpus)), [Some(384), Some(768)]);
+        assert_eq!(
+            ["cpu=1,mem=0,node=1", "cpu=1,mem=1M,node=1", "cpu=1,node=1"].map(|it| mib(it, 1)),
+            [None; 3]
+        );
     }
 }

@@ -345,8 +345,6 @@ fn a_job_that_is_deleted_while_its_hosts_are_away_is_archived_when_they_return()
         workspace.ask(&format!("status {job}"))
     });
     workspace.run("cluster up --dir pool --hosts 5 --archive archive --no-restart");
-    // The new hosts vote once the old ones have confirmed a revision that names them, as that of any order does.
-    crate::security::add_user(&workspace, "ada");
     // They may be given submissions and history, but no shard moves to them.
     let away = ["h0", "h1"].map(|host| workspace.process("pool", host));
     away.iter().for_each(|host| host.kill());
@@ -1032,9 +1030,8 @@ fn a_restore_that_fits_only_within_the_disks_reserves_succeeds() {
     assert_refused(&workspace, "restore done --id third --dir pool", "does not fit");
 }
 
-/// A known issue. One host has room for the job, and the small ones only have it together.
+/// One host has room for the job, and the small ones only have it together.
 #[test]
-#[should_panic(expected = "it was not refused at once")]
 fn a_restore_whose_files_fit_on_too_few_disks_is_refused_at_once() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir old --hosts 2 --archive archive");

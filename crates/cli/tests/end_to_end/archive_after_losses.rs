@@ -394,6 +394,20 @@ fn a_restore_does_not_skip_a_manifest_that_is_intact_in_the_archive() {
     workspace.run("cluster down --dir pool");
     lose(&workspace, 6, ".manifest");
     workspace.run(UP);
+    workspace.ask("restore first --id j --skip-damaged");
+    workspace.ask("export j sixth --step 6");
+
+    // Its manifest cannot be made again without that of the kept step before it.
+    workspace.run("cluster down --dir pool");
+    lose(&workspace, 6, ".manifest");
+    let _ = fs::remove_dir_all(workspace.path("archive/j"));
+    for file in fs::read_dir(workspace.path("archive/first/files")).unwrap().flatten() {
+        let name = file.file_name().to_string_lossy().into_owned();
+        if name.starts_with("first.000000003") && name.ends_with(".manifest") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    workspace.run(UP);
     assert_refused(&workspace, "restore first --id j --skip-damaged", "still lacks");
 }
 
@@ -454,4 +468,84 @@ fn history_that_only_an_older_index_has_is_restored() {
     let steps = workspace.try_run("steps again --dir pool --json");
     assert_eq!(workspace.run(&format!("steps again --to {paused} --dir pool")), archived);
     assert!(steps.stderr.contains("data was lost"), "{steps:?}");
+}
+
+#[test]
+fn a_restore_from_an_earlier_index_is_refused_while_the_job_has_a_later_step() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    let train = |order: &str| {
+        let step = workspace.ask(order)["saved_step"].as_u64().unwrap();
+        wait_until("a step", || workspace.saved_step("j") > step);
+        workspace.ask("pause j");
+    };
+    train("submit job.toml --id j --no-wait --set steps=5000 --set save.keep_every=0");
+    workspace.ask("archive j");
+    let indices = fs::read_dir(workspace.path("archive/j/indices")).unwrap().flatten();
+    let index = indices.map(|it| it.file_name()).min().unwrap();
+    train("resume j");
+    assert_refused(&workspace, &format!("restore j --index {}", index.display()), "--id");
+}
+
+/// A restore under another id writes its own manifest, which the archive never gets.
+#[test]
+fn a_job_that_was_restored_under_another_id_gets_its_manifest_back() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --archive archive";
+    workspace.run(up);
+    workspace.ask("submit job.toml --id first --no-wait --set steps=5000 --set save.keep_every=0");
+    wait_until("a step", || workspace.saved_step("first") > 0);
+    ["pause first", "archive first", "restore first --id j"].iter().for_each(|it| drop(workspace.ask(it)));
+    let step = workspace.saved_step("j");
+    workspace.run("cluster down --dir pool");
+    lose(&workspace, step, "manifest");
+    workspace.run(up);
+    let ended = workspace.try_run("restore first --id j --dir pool");
+    assert!(ended.status == Some(0), "the manifest stays lost");
+}
+
+#[test]
+fn a_restored_job_gets_its_manifests_back_after_it_and_its_original_have_changed() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    let submit = "submit job.toml --no-wait --set steps=5000 --set save.keep_every=0";
+    workspace.ask(&format!("{submit} --id first"));
+    wait_until("two steps", || workspace.saved_step("first") > 1);
+    ["pause first", "archive first", "restore first --id j"].iter().for_each(|it| drop(workspace.ask(it)));
+    let step = workspace.saved_step("j");
+    for id in ["first", "j"] {
+        workspace.ask(&format!("{submit} --id {id} --set priority=1"));
+    }
+    workspace.ask("resume first");
+    wait_until("a later step", || workspace.saved_step("first") > step);
+    ["pause first", "archive first"].iter().for_each(|it| drop(workspace.ask(it)));
+    workspace.run("cluster down --dir pool");
+    [step - 1, step].into_iter().for_each(|step| lose(&workspace, step, "manifest"));
+    workspace.run(UP);
+    assert_eq!(workspace.ask("restore first --id j")["saved_step"], step);
+    assert_eq!(workspace.ask("verify j")["recomputed"], true);
+}
+
+#[test]
+#[should_panic(expected = "the manifest stays lost")]
+fn a_job_that_was_restored_at_a_kept_step_gets_its_manifest_back_after_its_original_went_on() {
+    let workspace = Workspace::new();
+    workspace.run(UP);
+    let archive_after = |step| {
+        wait_until("a later step", || workspace.saved_step("first") > step);
+        ["pause first", "archive first"].iter().for_each(|it| drop(workspace.ask(it)));
+    };
+    workspace.ask("submit job.toml --id first --no-wait --set steps=100000 --set save.keep_every=10");
+    archive_after(25);
+    // This file keeps the new job out of the archive.
+    fs::write(workspace.path("archive/j"), "").unwrap();
+    let restore = "restore first --id j --step 20 --dir pool";
+    workspace.run(restore);
+    archive_after(workspace.ask("resume first")["saved_step"].as_u64().unwrap() + 130);
+    workspace.run("cluster down --dir pool");
+    [10, 20].into_iter().for_each(|step| lose(&workspace, step, "manifest"));
+    workspace.run(UP);
+    let ended = workspace.try_run(restore);
+    assert!(!ended.stderr.contains("neither the pool nor the archive has"), "the manifest stays lost");
+    assert_eq!(ended.status, Some(0), "{}", ended.stderr);
 }

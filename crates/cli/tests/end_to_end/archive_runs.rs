@@ -341,3 +341,15 @@ fn verify_reads_the_whole_forms_of_a_paused_step() {
     });
     assert!(problems.contains(&whole), "{problems}");
 }
+
+#[test]
+fn a_plain_restore_is_no_repeat_of_one_that_named_a_step() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id first --set save.keep_every=4 --dir pool");
+    workspace.ask("archive first");
+    for _ in 0..2 {
+        workspace.ask("restore first --id second --step 4");
+    }
+    assert_eq!(workspace.try_run("restore first --id second --dir pool").status, Some(2));
+}

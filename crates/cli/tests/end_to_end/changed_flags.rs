@@ -100,3 +100,29 @@ async fn naming_the_store_again_keeps_its_certificates() {
     let next = |layout: Layout, settings| layout.next(&folder, settings, Lifetime::UntilDown).ok().unwrap();
     assert!(next(next(Layout::default(), with_tls.clone()), plain).settings == with_tls);
 }
+
+#[test]
+fn a_pool_that_was_shrunk_grows_without_a_restart() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 1 --no-restart");
+    let kept = ["s0", "h0"].map(|id| workspace.process("pool", id));
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    assert!(kept.iter().all(|it| crate::support::is_alive(it.pid)), "the pool was restarted");
+    let hosts = workspace.run("hosts --dir pool");
+    assert_eq!(hosts.iter().filter(|host| host["state"] == "idle").count(), 3, "{hosts:?}");
+}
+
+#[test]
+fn a_shrunk_pool_that_grows_keeps_finished_steps() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("cluster up --dir pool --hosts 1");
+    let keys = "--set steps=300000 --set tokens_per_step=32768 --set save.every=1000";
+    workspace.run(&format!("submit job.toml --dir pool --no-wait --hosts 1 {keys}"));
+    let computing = wait_for("finished steps", || {
+        workspace.ask("status small")["computing"]["step"].as_u64().filter(|step| step % 1000 > 5)
+    });
+    workspace.run("cluster up --dir pool --hosts 2");
+    assert!(workspace.saved_step("small") >= computing - 1);
+}

@@ -34,9 +34,9 @@ fn no_part_of_a_pool_with_a_later_format_is_used() {
     workspace.run("cluster up --dir pool --hosts 1");
     let [host, server] = ["h0", "s0"].map(|id| workspace.process("pool", id));
     workspace.run("cluster down --dir pool");
-    let why = "has format 2, and this trimtab knows formats up to 1";
+    let why = "has format 3, and this trimtab knows formats up to 2";
     for (folder, process) in [("control", None), ("hosts/h0", Some(&host)), ("servers/s0", Some(&server))] {
-        let [ours, later] = [1, 2].map(|format| workspace.path(&format!("pool/{folder}/_format-{format}")));
+        let [ours, later] = [2, 3].map(|format| workspace.path(&format!("pool/{folder}/_format-{format}")));
         fs::rename(&ours, &later).unwrap();
         match process {
             Some(process) => assert_refuses(&workspace, start_changed(&workspace, process, &[]), why),
@@ -55,8 +55,8 @@ fn no_part_of_a_pool_with_a_later_format_is_used() {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let store = Embedded::open(&server.dir).unwrap();
         let lease = store.get("leader").await.unwrap().unwrap();
-        assert_eq!(serde_json::from_slice::<serde_json::Value>(&lease).unwrap()["format"], 1);
-        assert!(store.swap("leader", Some(&lease), Some(br#"{"format":2}"#)).await.unwrap());
+        assert_eq!(serde_json::from_slice::<serde_json::Value>(&lease).unwrap()["format"], 2);
+        assert!(store.swap("leader", Some(&lease), Some(br#"{"format":3}"#)).await.unwrap());
     });
     let mut refused = start_changed(&workspace, &server, &[]);
     let status = wait_for("the server to end", || refused.0.try_wait().unwrap());
@@ -111,7 +111,7 @@ fn a_copy_of_a_cluster_has_its_jobs_and_shares_nothing_with_it() {
     copy(&workspace, "run", "older");
     // As an earlier version left it.
     for file in [
-        "control/_format-1",
+        "control/_format-2",
         "control/identity.json",
         "hosts/h0/_identity",
         "hosts/h1/_identity",
@@ -298,7 +298,7 @@ fn the_job_of_an_earlier_versions_run_can_be_forked_after_the_data_has_moved() {
     *roots = serde_json::json!([workspace.path("data").canonicalize().unwrap()]);
     fs::write(file, layout.to_string()).unwrap();
     fs::remove_file(workspace.path("run/control/identity.json")).unwrap();
-    fs::remove_file(workspace.path("run/control/_format-1")).unwrap();
+    fs::remove_file(workspace.path("run/control/_format-2")).unwrap();
 
     fs::rename(workspace.path("data"), workspace.path("moved")).unwrap();
     let moved = workspace.path("moved");
@@ -357,6 +357,7 @@ fn a_damaged_event_file_is_kept() {
         fs::write(&path, before).unwrap();
         workspace.run("tensorboard small logs --dir run");
         let files = fs::read_dir(path.parent().unwrap()).unwrap().map(|it| it.unwrap().path());
+        let files = files.filter(|it| !it.ends_with(".job-id"));
         assert!(Vec::from_iter(files.filter(|it| *it != path).map(|it| fs::read(it).unwrap())) == kept);
         assert!(fs::read(&path).unwrap() == whole);
     }

@@ -172,6 +172,36 @@ fn a_fork_is_submitted_again_with_its_data_elsewhere_after_its_parent_is_deleted
 }
 
 #[test]
+fn a_forks_own_command_applies_its_settings_again_and_follows_its_data() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --dir pool --id parent --set steps=2");
+    let fork = |id: &str, keys: &str| {
+        workspace.run(&format!("fork parent --dir pool --id {id} --set steps=3 {keys}"));
+        workspace.ask(&format!("status {id}"))["job_file"].as_str().unwrap().to_owned()
+    };
+    let link_to =
+        |folder| std::os::unix::fs::symlink(workspace.path(folder), workspace.path("link")).unwrap();
+    for keep_every in [7, 9, 7] {
+        let job_file = fork("plain", &format!("--set save.keep_every={keep_every}"));
+        assert!(job_file.contains(&format!("keep_every = {keep_every}")));
+    }
+    link_to("data");
+    let linked = "--set data.path=link --set priority=4";
+    fs::write(workspace.path("fork.toml"), fork("linked", linked)).unwrap();
+    workspace.ask("submit fork.toml --no-wait --id linked --set priority=5");
+
+    fs::rename(workspace.path("data"), workspace.path("moved")).unwrap();
+    fs::remove_file(workspace.path("link")).unwrap();
+    link_to("moved");
+    workspace.run("submit job.toml --dir pool --id parent --set steps=2 --set data.path=moved");
+    assert!(fork("plain", "--set save.keep_every=7").contains("/moved"));
+    workspace.ask("delete parent");
+    let job_file = fork("linked", linked);
+    assert!(job_file.contains("/moved") && job_file.contains("priority = 4"), "{job_file}");
+}
+
+#[test]
 fn a_forks_own_command_needs_neither_its_parent_nor_that_jobs_data() {
     for id in ["", "--id child"] {
         let workspace = Workspace::new();
@@ -317,4 +347,22 @@ fn a_ramp_has_the_digests_of_a_fork_for_each_size() {
         "--set tokens_per_step=[{from_step=1,tokens=64},{from_step=5,tokens=8192},{from_step=9,tokens=1024}]";
     assert_eq!(workspace.solo_digests(ramp), digests(&forks));
     assert_eq!(digests(&workspace.run(&format!("submit job.toml {ramp} --dir pool"))), digests(&forks));
+}
+
+#[test]
+fn a_forks_own_command_keeps_the_settings_that_it_does_not_name() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --dir pool --id parent --set steps=2");
+    let fork = || workspace.run("fork parent --dir pool --id child --set steps=3");
+    let job_file = || workspace.ask("status child")["job_file"].as_str().unwrap().to_owned();
+    fork();
+    fs::write(workspace.path("fork.toml"), job_file()).unwrap();
+    assert!(workspace.command("cp", "-r data copy").status().unwrap().success());
+    workspace
+        .ask("submit fork.toml --no-wait --id child --set data.path=copy --set parallelism.recompute=true");
+    let changed = job_file();
+    assert!(changed.contains("/copy") && changed.contains("recompute = true"));
+    fork();
+    assert_eq!(job_file(), changed);
 }

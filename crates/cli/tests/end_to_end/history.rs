@@ -42,3 +42,18 @@ fn a_dry_run_counts_the_history_of_every_step_and_refuses_no_job_for_it() {
     // A count and a bias for each expert cannot take less than a byte together.
     assert!(estimate["wanted"]["disk_bytes"].as_u64().unwrap() > 2_000_000_000 * 512 * 8);
 }
+
+#[test]
+fn a_renamed_job_stays_one_run_in_tensorboard_and_its_restored_copy_is_another() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("submit job.toml --id my-copy --dir pool");
+    let path = |id: &str| workspace.ask(&format!("tensorboard id:{id} logs"))["path"].clone();
+    let before = path("my-copy");
+    workspace.run("submit job.toml --id my-copy --set name=renamed --dir pool");
+    assert_eq!(workspace.ask("status id:my-copy")["name"], "renamed");
+    assert_eq!(path("my-copy"), before);
+    workspace.ask("archive id:my-copy");
+    workspace.ask("restore my-copy --id copy");
+    assert_ne!(path("copy"), before);
+}

@@ -441,6 +441,8 @@ fn sound_hosts_with_different_vector_instructions_never_disagree() {
         // A host may be left out because it "computed at" a low speed, which is no disagreement.
         let causes = status["recoveries"].to_string().replace("computed at", "");
         assert!(!causes.contains("computed"), "on {path}: {status}");
-        assert!(workspace.run("hosts --dir pool").iter().all(|host| host["state"] != "quarantined"));
+        for host in workspace.run("hosts --dir pool") {
+            assert!(host["state"] != "quarantined" && !host.to_string().contains("probation"), "{host}");
+        }
     }
 }

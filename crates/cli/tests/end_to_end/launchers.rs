@@ -86,7 +86,7 @@ fn start_without_a_machine(workspace: &Workspace, backend: &str) {
     workspace.run("cluster down --dir pool");
 }
 
-/// Slurm with one node of four cores, and the `others`, which have no daemon.
+/// Slurm with one node of four cores, whose name is not its host name, and the `others`, which have no daemon.
 fn start_slurm(workspace: &mut Workspace, others: &str) -> [Daemon; 3] {
     let root = workspace.path("backend").display().to_string();
     let (user, machine) = (output(workspace, "id", "-un"), output(workspace, "hostname", "-s"));
@@ -100,7 +100,7 @@ fn start_slurm(workspace: &mut Workspace, others: &str) -> [Daemon; 3] {
          StateSaveLocation={root}\nSlurmdSpoolDir={root}\nSlurmctldPidFile={root}/controller.pid\n\
          SlurmdPidFile={root}/node.pid\nProctrackType=proctrack/linuxproc\nTaskPlugin=task/none\nMpiDefault=none\n\
          SelectType=select/cons_tres\nSelectTypeParameters=CR_CPU\nSlurmdParameters=config_overrides\n\
-         NodeName={machine} NodeAddr=127.0.0.1 CPUs=4\n{others}PartitionName=all Nodes=ALL Default=YES State=UP\n"
+         NodeName=first NodeHostname={machine} RealMemory=4000 NodeAddr=127.0.0.1 CPUs=4\n{others}PartitionName=all Nodes=ALL Default=YES State=UP\n"
     );
     fs::create_dir(&root).unwrap();
     fs::write(format!("{root}/slurm.conf"), configuration).unwrap();
@@ -124,6 +124,48 @@ fn slurm_places_the_hosts() {
     let mut workspace = Workspace::new();
     let _slurm = start_slurm(&mut workspace, "");
     train_through(&workspace, "slurm", || output(&workspace, "squeue", "--noheader").lines().count());
+}
+
+#[test]
+#[ignore = "needs Slurm"]
+fn a_users_list_of_nodes_takes_no_host_from_its_disk() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
+    let up = "cluster up --dir pool --hosts 2 --on slurm --host-disks disks";
+    workspace.run(up);
+    workspace.run("cluster down --dir pool");
+    assert_eq!(workspace.run(&format!("{up} --srun-arg=--nodelist=another"))[0]["hosts"], 2);
+    workspace.run("cluster down --dir pool");
+}
+
+#[test]
+#[ignore = "needs Slurm"]
+fn a_host_offers_no_more_memory_than_its_slurm_step_has() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "SelectTypeParameters=CR_CPU_Memory\n");
+    workspace.run("cluster up --dir pool --hosts 1 --on slurm --shared-disks --srun-arg=--mem=1000");
+    assert_eq!(workspace.ask("hosts")["memory_bytes"], 800 << 20);
+    workspace.run("cluster down --dir pool");
+}
+
+#[test]
+#[ignore = "needs Slurm"]
+fn a_host_uses_its_notice_although_slurm_signals_it_twice() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
+    workspace.run("cluster up --dir pool --hosts 2 --spot 1 --on slurm --host-disks disks");
+    wait_until("the spot host", || workspace.listing("pool").processes.iter().any(|it| it.id == "p0"));
+    let log = || fs::read_to_string(workspace.path("pool/logs/p0.log")).unwrap();
+    workspace.check_notice("p0", |host| {
+        // Nothing is handed over between the two signals.
+        let server = workspace.process("pool", "s0").pid;
+        signal(server, Signal::STOP);
+        signal(host, Signal::TERM);
+        wait_until("its notice", || log().contains("given notice"));
+        signal(host, Signal::TERM);
+        signal(server, Signal::CONT);
+    });
+    workspace.run("cluster down --dir pool");
 }
 
 #[test]
@@ -172,6 +214,21 @@ fn a_new_host_that_waits_in_the_queue_does_not_take_the_room_of_one_that_is_rest
     let is_bound = || fs::read(workspace.path("pool/control/live/h2")).is_ok_and(|text| !text.is_empty());
     wait_until("a host to take that room", || is_bound() || workspace.process("pool", "h1").pid != host.pid);
     assert!(!is_bound());
+}
+
+#[test]
+#[ignore = "needs Slurm"]
+fn a_spot_host_that_waits_in_the_queue_leaves_a_restarted_host_its_room() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
+    let up = "cluster up --dir pool --hosts 2 --threads 2 --on slurm --host-disks disks";
+    workspace.run(up);
+    workspace.run(&format!("{up} --spot 1"));
+    wait_until("p0 to wait", || output(&workspace, "squeue", "--noheader --format=%k").contains("p0"));
+    let host = workspace.process("pool", "h1");
+    host.kill();
+    workspace.successor("pool", &host);
+    workspace.run("cluster down --dir pool");
 }
 
 #[test]
@@ -267,6 +324,20 @@ fn a_released_host_does_not_stay_on_a_machine_whose_own_host_has_yet_to_be_place
     workspace.successor("pool", &bound);
     let _released = released.start_by_hand(&workspace);
     workspace.successor("pool", &released);
+}
+
+#[test]
+fn a_host_that_is_placed_away_from_its_disk_exits_and_stays_bound() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    workspace.run("cluster up --dir pool --hosts 2 --on slurm --host-disks disks --no-restart");
+    let host = workspace.process("pool", "h0");
+    host.kill();
+    move_to_a_dead_machine(&workspace, &host);
+    let is_bound = || fs::read_to_string(workspace.path("pool/control/live/h0")).unwrap().contains("gone");
+    let mut misplaced = host.start_by_hand(&workspace);
+    wait_until("it to stay or to leave", || !is_bound() || misplaced.0.try_wait().unwrap().is_some());
+    assert!(is_bound());
 }
 
 #[test]
@@ -422,6 +493,18 @@ fn start_ray(workspace: &mut Workspace) -> (Daemon, MutexGuard<'static, ()>) {
     (head, turn)
 }
 
+fn add_ray_node(workspace: &mut Workspace, flags: &str) -> Daemon {
+    let line = format!(
+        "start --block --address={} {flags} --object-store-memory=100000000",
+        workspace.environment["RAY_ADDRESS"].replace("127.0.0.1", "0.0.0.0")
+    );
+    // Ray takes no second node otherwise. It would then replace 127.0.0.1 with this machine's outer address.
+    workspace.environment.insert("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "1".into());
+    let node = Daemon::start(workspace, "ray", &line);
+    workspace.environment.insert("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "0".into());
+    node
+}
+
 /// `None` unless Ray has `total` cores.
 fn cores_in_use(workspace: &Workspace, total: usize) -> Option<usize> {
     let (status, suffix) = (output(workspace, "ray", "status"), format!("/{total}.0 CPU"));
@@ -460,18 +543,25 @@ fn a_pool_on_ray_starts_without_a_machine_that_is_gone() {
 fn hosts_return_to_a_machine_that_has_two_ray_nodes() {
     let mut workspace = Workspace::new();
     let _ray = start_ray(&mut workspace);
-    let line = format!(
-        "start --block --node-ip-address=127.0.0.2 --address={} --num-cpus=4 --object-store-memory=100000000",
-        workspace.environment["RAY_ADDRESS"].replace("127.0.0.1", "0.0.0.0")
-    );
-    // Ray takes no second node otherwise. It would then replace 127.0.0.1 with this machine's outer address.
-    workspace.environment.insert("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "1".into());
-    let _second = Daemon::start(&workspace, "ray", &line);
-    workspace.environment.insert("RAY_ENABLE_WINDOWS_OR_OSX_CLUSTER", "0".into());
+    let _second = add_ray_node(&mut workspace, "--node-ip-address=127.0.0.2 --num-cpus=4");
     for _ in 0..2 {
         wait_until("two idle nodes", || cores_in_use(&workspace, 8) == Some(0));
         let up = workspace.run("cluster up --dir pool --hosts 2 --threads 3 --on ray --host-disks disks");
         assert_eq!(up[0]["hosts"], 2);
         workspace.run("cluster down --dir pool");
     }
+}
+
+#[test]
+#[ignore = "needs Ray"]
+fn a_stable_host_avoids_a_spot_node_that_joins_while_it_waits() {
+    let mut workspace = Workspace::new();
+    let _ray = start_ray(&mut workspace);
+    let _up = workspace.start("cluster up --dir pool --hosts 1 --spot 1 --threads 5 --on ray --shared-disks");
+    wait_until("the hosts to wait", || output(&workspace, "ray", "status").contains("{'CPU': 5.0}"));
+    let spot = "--node-ip-address=127.0.0.2 --num-cpus=5 --labels=ray.io/market-type=spot";
+    let _spot = add_ray_node(&mut workspace, spot);
+    let has_run = |id| fs::read(workspace.path("pool/control/live").join(id)).is_ok_and(|it| !it.is_empty());
+    wait_until("a host to take that node", || has_run("h0") || has_run("p0"));
+    assert!(!has_run("h0"));
 }

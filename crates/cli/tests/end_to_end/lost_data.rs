@@ -97,6 +97,10 @@ fn an_event_file_keeps_the_steps_whose_records_are_lost_and_goes_on_after_them()
     }
     let anew = workspace.try_run("tensorboard small anew --dir run --json");
     assert!(anew.stderr.contains("steps 1 to 8 are left out") && anew.records()[0]["steps"] == 6, "{anew:?}");
+
+    let tracked = workspace.try_run("steps small --scalars --follow --dir run --json");
+    assert!(tracked.stderr.contains("steps 1 to 8 are left out"), "{tracked:?}");
+    assert!(tracked.records().iter().map(|it| it["step"].as_u64().unwrap()).eq(9..=14));
 }
 
 /// Pauses the job `dear` in a pool of four, and destroys the store and its submissions. Gives its status before that.
@@ -506,4 +510,50 @@ fn a_kept_step_is_forked_with_all_its_history_although_the_newest_manifest_is_lo
         assert_eq!(workspace.run(&format!("steps f{step} --to {step} --dir pool")), records[..step]);
         crate::archive::assert_sound(&workspace, &format!("f{step}"));
     }
+}
+
+#[test]
+fn a_job_that_is_restored_under_a_lost_jobs_id_stays_whole_when_the_old_store_returns() {
+    let workspace = Workspace::new();
+    let up = "cluster up --dir pool --hosts 2 --archive archive";
+    workspace.run(up);
+    let train = |order: &str| {
+        let step = workspace.ask(order)["saved_step"].as_u64().unwrap();
+        wait_until("some steps", || workspace.saved_step("dear") > step + 4);
+        workspace.ask("pause dear");
+        workspace.run("steps dear --dir pool")
+    };
+    train("submit job.toml --id dear --no-wait --set steps=5000 --set save.keep_every=3");
+    workspace.ask("archive dear");
+    train("resume dear");
+    workspace.run("cluster down --dir pool");
+    assert!(workspace.command("cp", "-a pool/servers old-store").status().unwrap().success());
+    stop_and_lose(&workspace, "");
+    workspace.run(up);
+    workspace.ask("restore dear");
+    let records = train("resume dear");
+
+    workspace.run("cluster down --dir pool");
+    fs::remove_dir_all(workspace.path("pool/servers")).unwrap();
+    fs::rename(workspace.path("old-store"), workspace.path("pool/servers")).unwrap();
+    workspace.run(up);
+    assert_eq!(workspace.run("steps id:dear~2 --dir pool"), records);
+    assert_eq!(workspace.ask("status id:dear~2")["state"], "paused");
+    workspace.ask("verify id:dear~2");
+}
+
+#[test]
+fn verify_finds_a_damaged_submission_which_is_then_repaired() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --id dear --dir pool");
+    workspace.ask("verify dear");
+    let files = fs::read_dir(workspace.process("pool", "h0").dir).unwrap().map(|it| it.unwrap().path());
+    let card = files.filter(|it| it.extension().is_some_and(|it| it == "card")).max().unwrap();
+    let whole = fs::read(&card).unwrap();
+    fs::write(&card, vec![0; whole.len()]).unwrap();
+    let is_whole = || fs::read(&card).is_ok_and(|it| it == whole);
+    let found = workspace.try_run("verify dear --dir pool");
+    assert!(found.stdout.contains(".card") || is_whole(), "{found:?}");
+    wait_until("the repair", is_whole);
 }

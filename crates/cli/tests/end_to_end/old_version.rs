@@ -186,14 +186,14 @@ fn a_migration_that_was_interrupted_is_finished_by_the_next_start_and_never_repe
     let (workspace, step) = with_the_old_job("ea8e7e9_wide");
     let path = |name: &str| workspace.path("run").join(name);
     for folder in ["control", "hosts/h0", "hosts/h1", "servers/s0"] {
-        assert!(path(folder).join("_format-1").exists() && !path(folder).join("_format-0").exists());
+        assert!(path(folder).join("_format-2").exists() && !path(folder).join("_format-0").exists());
     }
     // It had got as far as the first disk.
     workspace.run("cluster down --dir run");
-    fs::rename(path("control/_format-1"), path("control/_format-0")).unwrap();
+    fs::rename(path("control/_format-2"), path("control/_format-0")).unwrap();
     fs::remove_file(path("hosts/h1/_identity")).unwrap();
     assert_exports_the_old_weights(&workspace, "old", step);
-    assert!(path("control/_format-1").exists() && path("hosts/h1/_identity").exists());
+    assert!(path("control/_format-2").exists() && path("hosts/h1/_identity").exists());
 
     workspace.run("cluster down --dir run");
     fs::remove_file(path("hosts/h1/_identity")).unwrap();

@@ -45,3 +45,17 @@ fn a_pipeline_shows_its_progress_survives_a_loss_and_is_verified_by_several_host
     let verified = workspace.ask("verify deep");
     assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(true)), "{verified}");
 }
+
+#[test]
+fn a_ramp_is_planned_for_its_largest_size() {
+    let workspace = Workspace::new();
+    let run = "run job.toml --dry-run --hosts 32 --threads 4 --link-mb-per-s 250 --set steps=10000 \
+               --set eval.tokens=512 --set model={layers=4,hidden=256,seq_len=512,experts=16,expert_width=512}";
+    let [ramp, constant] =
+        ["[{from_step=1,tokens=8192},{from_step=10,tokens=1048576}]", "1048576"].map(|tokens| {
+            let plan = workspace.try_run(&format!("{run} --set tokens_per_step={tokens}"));
+            let (before, _) = plan.stdout.split_once(" replica group").unwrap_or_else(|| panic!("{plan:?}"));
+            before.rsplit(' ').next().unwrap().parse::<u32>().unwrap()
+        });
+    assert!(ramp >= constant, "the ramp has fewer replica groups");
+}

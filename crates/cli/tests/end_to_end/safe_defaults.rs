@@ -23,6 +23,22 @@ fn a_job_of_one_copy_gets_a_second_when_a_host_joins() {
 }
 
 #[test]
+fn a_second_host_can_be_drained_again_once_the_job_is_submitted_with_one_copy() {
+    let workspace = Workspace::new();
+    let submit = "submit job.toml --id small --hosts 1 --set save.copies=1 --dir pool";
+    workspace.run("cluster up --dir pool --hosts 1");
+    workspace.run(submit);
+    workspace.run("cluster up --dir pool --hosts 2");
+    wait_until("the job asks for two copies", || {
+        workspace.ask("status small")["job_file"].as_str().unwrap().contains("copies = 2")
+    });
+    workspace.run("drain h1 --no-wait --dir pool");
+    workspace.run(submit);
+    workspace.run("drain h1 --dir pool");
+    workspace.ask("verify small");
+}
+
+#[test]
 fn a_host_that_only_stores_gives_a_job_its_second_copy() {
     let workspace = Workspace::new();
     let submit = "submit job.toml --hosts 1 --set save.copies=1";

@@ -77,6 +77,7 @@ fn a_second_signal_ends_a_host_that_nobody_lets_go() {
     signal(pid, Signal::TERM);
     let log = || fs::read_to_string(workspace.path("pool/logs/h0.log")).unwrap();
     wait_until("it has its notice", || log().contains("given notice"));
+    std::thread::sleep(std::time::Duration::from_secs(1));
     assert!(is_alive(pid));
     signal(pid, Signal::TERM);
     wait_until("it exits", || !is_alive(pid));

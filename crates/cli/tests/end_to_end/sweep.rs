@@ -58,6 +58,26 @@ fn a_sweep_has_one_job_for_each_combination_and_none_on_other_data() {
 }
 
 #[test]
+fn a_repeated_sweep_leaves_a_job_as_its_owner_has_changed_it() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let sweep = "sweep job.toml --dir pool --no-wait --hosts 99 --set min_hosts=99 --vary";
+    let first = workspace.run(&format!("{sweep} seed=1,2")).remove(0);
+    let id = first["id"].as_str().unwrap();
+    let job_file = || workspace.ask(&format!("status {id}"))["job_file"].as_str().unwrap().to_owned();
+    std::fs::write(workspace.path("member.toml"), job_file()).unwrap();
+    workspace.ask(&format!(
+        "submit member.toml --no-wait --id {id} --set save.keep_every=7 --set sweep.stop=false"
+    ));
+    let changed = job_file();
+    assert!(changed.contains("keep_every = 7"));
+
+    workspace.run(&format!("{sweep} seed=1,2,3 --set priority=1"));
+    assert_eq!(job_file(), changed);
+    assert_eq!(workspace.run("queue --dir pool").iter().filter(|job| job["priority"] == 1).count(), 2);
+}
+
+#[test]
 fn only_the_pools_own_cancellation_has_a_reason_and_it_stays() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 4");
@@ -117,4 +137,22 @@ fn the_id_that_an_earlier_client_proposes_adds_no_member_and_two_pools_share_no_
     let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
     assert_eq!(crate::security::status_of(&address, "POST", "/v1/jobs", &token, &body), 200);
     assert_eq!(workspace.run("sweep show small --dir pool").len(), 2);
+}
+
+#[test]
+fn a_repeated_sweep_gives_moved_data_to_a_job_that_its_owner_has_changed() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let sweep = "sweep job.toml --dir pool --no-wait --hosts 99 --set min_hosts=99 --vary seed=1,2";
+    let first = workspace.run(sweep).remove(0);
+    let id = first["id"].as_str().unwrap();
+    let job_file = || workspace.ask(&format!("status {id}"))["job_file"].as_str().unwrap().to_owned();
+    std::fs::write(workspace.path("member.toml"), job_file()).unwrap();
+    workspace.ask(&format!("submit member.toml --no-wait --id {id} --set save.keep_every=7"));
+    std::fs::rename(workspace.path("data"), workspace.path("moved")).unwrap();
+    for _ in 0..2 {
+        workspace.run(&format!("{sweep} --set data.path=moved"));
+        let now = job_file();
+        assert!(now.contains("/moved") && now.contains("keep_every = 7"), "{now}");
+    }
 }

@@ -151,13 +151,17 @@ impl Fork {
         leader.check_may_fork(&id, user)?;
         let copies = job.spec.save.copies;
         // Links take no room, and a host that has not answered may yet take its copy.
-        if let Err(refusal @ LeaderError::Conflict(_)) = leader.check_can_import(&id, 0, copies).await {
-            return Err(refusal);
-        }
+        let lack_of_hosts = match leader.check_can_import(&id, Vec::new(), copies).await {
+            Err(refusal @ LeaderError::Conflict(_)) => return Err(refusal),
+            outcome => outcome.err(),
+        };
         let _importing = leader.begin_import(&id, 0).await?;
         leader.forkers.lock().insert(id.clone(), user.into());
         let copier = Copier { saved: &saved, names: Names { job: &id, step: saved.manifest().step }, copies };
-        let (mut manifest, lost) = copier.copy_step(&job).await?;
+        let (mut manifest, lost) = copier.copy_step(&job).await.map_err(|error| match error {
+            LeaderError::Unavailable(_) => lack_of_hosts.unwrap_or(error),
+            other => other,
+        })?;
 
         let mut submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
         submission.kept_step = saved.is_kept().then_some(point.step);

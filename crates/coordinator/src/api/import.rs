@@ -120,8 +120,14 @@ impl Leader {
         )))
     }
 
-    /// Fails, with the cause, if the hosts cannot take `copies` of so many `bytes` under `id`.
-    pub async fn check_can_import(&self, id: &JobId, bytes: u64, copies: usize) -> Result<(), LeaderError> {
+    /// Fails, with the cause, if the hosts cannot take `copies` of files of these `sizes` under `id`.
+    pub async fn check_can_import(
+        &self,
+        id: &JobId,
+        sizes: Vec<u64>,
+        copies: usize,
+    ) -> Result<(), LeaderError> {
+        let bytes: u64 = sizes.iter().sum();
         let inventory = self.term.inventory(Some(id)).await;
         // An earlier attempt may have left some of the files.
         let mut available_bytes = Vec::from_iter(inventory.hosts.iter().map(|host| host.free_bytes));
@@ -131,8 +137,9 @@ impl Leader {
             }
         }
         let lasting = inventory.hosts.iter().zip(available_bytes).filter(|(host, _)| !host.draining);
+        let available_bytes = Vec::from_iter(lasting.map(|(_, it)| it));
         // No host takes two copies of a file. The second margin is for what a host counts twice while it is written.
-        let rooms = Vec::from_iter(lasting.map(|(_, it)| (it - 2 * disk_margin(it)).min(bytes)));
+        let rooms = Vec::from_iter(available_bytes.iter().map(|&it| (it - 2 * disk_margin(it)).min(bytes)));
         let room_bytes: u64 = rooms.iter().sum();
         let mut why = if rooms.len() < copies {
             format!("the job needs {copies} hosts for its copies, and only {} can take files", rooms.len())
@@ -141,6 +148,11 @@ impl Leader {
                 "the job does not fit: its {copies} copies need {} MiB, and the hosts' disks have room for {} MiB of those",
                 bytes.saturating_mul(copies as u64).div_ceil(1 << 20),
                 room_bytes >> 20
+            )
+        } else if let Some(size) = size_without_places(sizes, &available_bytes, copies) {
+            format!(
+                "the job does not fit: too few disks have room for {copies} copies of its files of {} KiB and more",
+                size >> 10
             )
         } else {
             return Ok(());
@@ -265,10 +277,48 @@ impl Leader {
     }
 }
 
+/// A size such that the disks cannot take enough of the files that are at least as large, although each took the smallest.
+fn size_without_places(mut sizes: Vec<u64>, available_bytes: &[u64], copies: usize) -> Option<u64> {
+    sizes.sort_unstable();
+    let ends = Vec::from_iter(sizes.iter().scan(0, |sum, size| {
+        *sum += size;
+        Some(*sum)
+    }));
+    let lacks_places = |&first: &usize| {
+        let start = ends[first] - sizes[first];
+        let places =
+            |&bytes: &u64| ends[first..].partition_point(|end| end - start <= bytes - disk_margin(bytes));
+        available_bytes.iter().map(places).sum::<usize>() < copies * (sizes.len() - first)
+    };
+    // Most files have one of a few sizes.
+    let firsts = (0..sizes.len()).filter(|&it| it == 0 || sizes[it - 1] < sizes[it]);
+    firsts.rev().find(lacks_places).map(|first| sizes[first])
+}
+
 /// The request is sent again, and then writes the file again.
 pub(super) fn too_few(stored: usize, copies: usize, file: &FileId) -> LeaderError {
     if stored >= copies {
         return LeaderError::Unavailable(format!("only spot hosts could store {file}"));
     }
     LeaderError::Unavailable(format!("only {stored} of {copies} hosts could store {file}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::size_without_places;
+
+    #[test]
+    fn no_file_is_divided_among_disks() {
+        assert_eq!(size_without_places(vec![1, 9], &[60, 8, 8], 2), Some(9));
+        assert_eq!(size_without_places(vec![1, 9], &[60, 9, 1], 2), None);
+        assert_eq!(size_without_places(vec![4, 4, 4], &[u64::MAX, 7, 7], 2), Some(4));
+        assert_eq!(size_without_places(vec![4, 4, 4], &[8, 8, 8], 2), None);
+    }
+
+    /// A known issue. The largest file leaves no room for another on either disk.
+    #[test]
+    #[should_panic(expected = "it passes the check")]
+    fn a_restore_that_fits_only_by_its_sum_and_its_count_is_refused_at_once() {
+        assert!(size_without_places(vec![6, 3, 3, 3], &[8, 7], 1).is_some(), "it passes the check");
+    }
 }

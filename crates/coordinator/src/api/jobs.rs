@@ -113,7 +113,7 @@ impl Leader {
     }
 
     /// Whether the job has saved a later step than its record names, and that is lost. It can then neither go on nor be shown.
-    pub fn has_lost_its_step(&self, id: &JobId) -> bool {
+    pub(super) fn has_lost_its_step(&self, id: &JobId) -> bool {
         self.term.state().jobs.get(id).is_some_and(JobEntry::has_lost_its_step)
     }
 

@@ -28,6 +28,15 @@ use crate::tasks::register::witness::witness_again;
 const STEPS_ON_A_DISK: u64 = 4;
 const NOTICES_POLL: Duration = Duration::from_millis(100);
 
+/// Says when an order has ended, also if its client has hung up.
+struct OrderUnderWay<'a>(&'a Leader, &'a JobId);
+
+impl Drop for OrderUnderWay<'_> {
+    fn drop(&mut self) {
+        self.0.term.handle(Event::OrderEnded(self.1));
+    }
+}
+
 impl Leader {
     /// If job `id` gains or loses a name, this overtakes the earlier attempts that gave the name and meant another job.
     fn note_names(&self, id: &JobId, old: Option<&JobRecord>, new: &JobRecord) -> Result<(), LeaderError> {
@@ -65,7 +74,22 @@ impl Leader {
     /// Adds a job. Repeating the call changes nothing, except that it takes up a new size, priority or
     /// other setting that does not affect the result.
     pub async fn submit(&self, id: &JobId, user: &str, job: Job) -> Result<JobView, LeaderError> {
+        self.submit_for(id, user, job, false).await
+    }
+
+    /// The same. A request that `is_of_a_sweep` changes only the paths of a job whose settings its owner may have changed.
+    pub async fn submit_for(
+        &self,
+        id: &JobId,
+        user: &str,
+        job: Job,
+        is_of_a_sweep: bool,
+    ) -> Result<JobView, LeaderError> {
         let job = Arc::new(job);
+        let marked = |mut record: JobRecord| {
+            record.submission.follows_its_sweep = is_of_a_sweep;
+            record
+        };
         self.check_may_change(id)?;
         self.reclaim(id, user, &job).await?;
         let id = &self.unspent_uid(id)?;
@@ -78,7 +102,7 @@ impl Leader {
                 }
                 self.check_no_import(id)?;
                 let submitted_at = (self.term.config.platform.unix_time_s)();
-                return Ok(Some(JobRecord::new(Submission::new(user, job, submitted_at))));
+                return Ok(Some(marked(JobRecord::new(Submission::new(user, job, submitted_at)))));
             };
             let submission = &record.submission;
             if submission.user == user && submission.job.spec.model.digest != job.spec.model.digest && job.runs_code() {
@@ -106,7 +130,11 @@ impl Leader {
             }
             // The record may have turned up only after the job was bound.
             let job = job.with_probe_of(&submission.job).map_or(job, Arc::new);
-            Ok((submission.job != job || submission.is_restated).then(|| record.with_job(job)))
+            if is_of_a_sweep && !submission.follows_its_sweep && !submission.is_restated {
+                let moved = Arc::new(submission.job.with_paths_of(&job));
+                return Ok((moved != submission.job).then(|| record.with_job(moved)));
+            }
+            Ok((submission.job != job || submission.is_restated).then(|| marked(record.with_job(job))))
         })
         .await?;
         self.job(id)
@@ -152,10 +180,9 @@ impl Leader {
         decide: impl Fn(Option<&JobRecord>) -> Result<Option<JobRecord>, LeaderError>,
     ) -> Result<(), LeaderError> {
         let record = self.term.state().jobs.get(id).map(|entry| entry.record.clone());
-        if record.is_some_and(|record| matches!(decide(Some(&record)), Ok(Some(_)))) {
-            self.save_finished_work(id).await;
-        }
-        self.change(id, Subject::JobFile, decide).await
+        let is_changed = record.is_some_and(|record| matches!(decide(Some(&record)), Ok(Some(_))));
+        let change = self.change(id, Subject::JobFile, decide);
+        if is_changed { self.after_a_last_save(id, change).await } else { change.await }
     }
 
     /// Pauses, resumes, cancels or deletes a job. No step is committed after a stop has returned.
@@ -173,13 +200,13 @@ impl Leader {
             }
         }
         let wants_hosts = self.term.state().jobs.get(id).map(|entry| entry.record.wants_hosts());
-        if desired_state == DesiredState::Pause
-            && let Some(wants_hosts) = wants_hosts
-        {
+        let is_pause = desired_state == DesiredState::Pause;
+        let change = self.set_desired_state_if(id, desired_state, |_| Ok(()));
+        if is_pause && let Some(wants_hosts) = wants_hosts {
             self.in_sequence(Subject::DesiredState(id.clone()), || wants_hosts, || ())?;
-            self.save_finished_work(id).await;
+            return self.after_a_last_save(id, change).await;
         }
-        self.set_desired_state_if(id, desired_state, |_| Ok(())).await
+        change.await
     }
 
     /// Fails if a later order has overtaken this attempt on any of these jobs. It changes none of them.
@@ -223,6 +250,14 @@ impl Leader {
         let _ = timeout(PAUSE_WAIT_MAX, self.term.over.run_until_cancelled(save)).await;
     }
 
+    /// Makes a `change` that ends the job's generation, once that has saved its finished steps. It begins no other meanwhile.
+    async fn after_a_last_save<T>(&self, id: &JobId, change: impl Future<Output = T>) -> T {
+        self.term.handle(Event::OrderBegins(id));
+        let _under_way = OrderUnderWay(self, id);
+        self.save_finished_work(id).await;
+        change.await
+    }
+
     /// Waits, for a bounded time, until the job has saved the steps that it has finished.
     async fn save_finished_work(&self, id: &JobId) {
         let mut progress = self.term.progress();
@@ -244,8 +279,10 @@ impl Leader {
         deletion: DesiredState,
         archived: Option<u64>,
     ) -> Result<(), LeaderError> {
+        let lacks_room = self.fails_for_lack_of_room(register::publish_surely(&self.term)).await?;
+        let cannot_be_ended = || lacks_room || self.has_lost_its_step(id);
         self.set_desired_state_if(id, deletion, |record| match record.submission.desired_state {
-            DesiredState::Run | DesiredState::Pause if !record.is_done() && !self.has_lost_its_step(id) => {
+            DesiredState::Run | DesiredState::Pause if !record.is_done() && !cannot_be_ended() => {
                 Err(LeaderError::Conflict(format!(
                     "job {id} has been resumed; run `trimtab cancel id:{id}` first"
                 )))
@@ -256,6 +293,21 @@ impl Leader {
             _ => Ok(()),
         })
         .await
+    }
+
+    /// Whether [`Leader::delete_ended`] takes the job although it has not ended. Disks that look full are tried first.
+    pub async fn may_be_given_up(&self, id: &JobId) -> Result<bool, LeaderError> {
+        Ok(self.has_lost_its_step(id)
+            || self.fails_for_lack_of_room(register::publish_afresh(&self.term)).await?)
+    }
+
+    /// Whether most disks are full, and `publish` fails. The state alone cannot tell a failed revision from one under way.
+    async fn fails_for_lack_of_room(
+        &self,
+        publish: impl Future<Output = Result<bool, impl Into<LeaderError>>>,
+    ) -> Result<bool, LeaderError> {
+        let look_full = self.term.state().are_most_disks_full();
+        Ok(look_full && !publish.await.map_err(Into::into)? && self.term.state().lacks_room_for_a_revision())
     }
 
     async fn set_desired_state_if(

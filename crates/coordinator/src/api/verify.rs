@@ -144,9 +144,13 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     }
     // A step is safe without its whole forms, but those that exist are read in place of its log.
     let needed = BTreeSet::from_iter(files);
-    let whole_forms =
-        whole_forms.iter().map(|it| &it.file).filter(|it| !saved.inventory.sources(it).is_empty());
-    let files = BTreeSet::from_iter(needed.iter().chain(whole_forms).cloned());
+    // The repairer writes the submission again once a copy is known to be damaged, and any order replaces it.
+    let id = &saved.manifest_id().job;
+    let submission = saved.leader.term.state().jobs[id].record.submission.clone();
+    let submission = submission.to_file(id);
+    let others = whole_forms.iter().map(|it| &it.file).chain([submission.id()]);
+    let others = others.filter(|it| !saved.inventory.sources(it).is_empty());
+    let files = BTreeSet::from_iter(needed.iter().chain(others).cloned());
     let check = async |file: &FileId| {
         let (mut intact, mut problems) = (Vec::new(), Vec::new());
         for peer in saved.inventory.sources(file) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
-use trimtab_job::placement::{MemoryNeed, footprint};
+use trimtab_job::placement::{MemoryNeed, footprint, memory_without_reserve};
 
 use crate::policy::{Claim, Grant, Offer, Policy};
 use crate::scheduler::workers::Workers;
@@ -78,6 +78,16 @@ impl Size {
         if size.fits(trusted) || trusted.len() == all.len() { size } else { Self::of(job, all) }
     }
 
+    /// For a job with saved steps. It goes without its reserve if such hosts would lack room for that even with none away.
+    fn or_without_reserve(self, memories: &[Memory], hosts_known: usize) -> Self {
+        let (job, most) = (&self.job, self.hosts_wanted.min(hosts_known));
+        let with = |need: fn(&Job, usize) -> MemoryNeed| with_room(memories, need(job, most));
+        if self.fits(memories) || with(memory_without_reserve) <= with(whole_memory) {
+            return self;
+        }
+        Self::needing(memory_without_reserve, job, memories)
+    }
+
     fn fits(&self, memories: &[Memory]) -> bool {
         with_room(memories, self.need.memory) >= self.min_hosts
     }
@@ -86,9 +96,13 @@ impl Size {
     /// is that of the smallest host in the job's widest run. Otherwise a few large hosts would keep it off
     /// many small ones.
     fn of(job: &Arc<Job>, memories: &[Memory]) -> Self {
+        Self::needing(whole_memory, job, memories)
+    }
+
+    fn needing(memory: fn(&Job, usize) -> MemoryNeed, job: &Arc<Job>, memories: &[Memory]) -> Self {
         let hosts_wanted = hosts_wanted(job);
         let most = hosts_wanted.min(memories.len()).max(job.min_hosts());
-        let large_enough = |hosts: usize| with_room(memories, footprint(job, hosts).memory);
+        let large_enough = |hosts: usize| with_room(memories, memory(job, hosts));
         // Fewer hosts seldom need less, so most numbers of hosts need not be tried.
         let mut widest = most.min(memories.len());
         while widest >= job.min_hosts() {
@@ -105,11 +119,14 @@ impl Size {
         let last_misfit = sizes[too_few..].iter().take(UNEVEN_SIZES_MAX).rposition(|hosts| !fits(hosts));
         let min_hosts =
             sizes.get(too_few + last_misfit.map_or(0, |place| place + 1)).copied().unwrap_or(most);
-        let need =
-            Need { memory: footprint(job, min_hosts).memory, disk_bytes: footprint(job, most).disk_bytes };
+        let need = Need { memory: memory(job, min_hosts), disk_bytes: footprint(job, most).disk_bytes };
         let state_bytes = Some(job.description().sum(|chunk| chunk.bytes()));
         Self { job: job.clone(), hosts_wanted, min_hosts, need, state_bytes, memories_version: None }
     }
+}
+
+fn whole_memory(job: &Job, hosts: usize) -> MemoryNeed {
+    footprint(job, hosts).memory
 }
 
 fn with_room(memories: &[Memory], need: MemoryNeed) -> usize {
@@ -203,8 +220,16 @@ impl FairShare {
                 layers_sized += layers(claim);
                 has_room
             });
-            let jobs = Vec::from_iter(batch.map(|claim| (claim.id.clone(), claim.job.clone())));
-            let size = move |(id, job)| (id, Size { memories_version, ..Size::among(&job, &memories) });
+            let jobs = Vec::from_iter(batch.map(|claim| {
+                (claim.id.clone(), claim.job.clone(), (claim.saved_step > 0).then_some(claim.hosts_known))
+            }));
+            let size = move |(id, job, begun_among)| {
+                let mut size = Size::among(&job, &memories);
+                if let Some(hosts_known) = begun_among {
+                    size = size.or_without_reserve(&memories[1], hosts_known);
+                }
+                (id, Size { memories_version, ..size })
+            };
             (own[0].user.as_str(), jobs.into_iter().map(size))
         }));
         self.take_sizes(claims);
@@ -303,6 +328,18 @@ mod tests {
     }
 
     #[test]
+    fn a_saved_job_goes_without_its_reserve_unless_that_needs_only_a_host_that_is_away() {
+        let mut job = job(4_194_304, 8);
+        job.spec.balance.controller = trimtab_balance::ControllerKind::None;
+        let job = Arc::new(job);
+        let runs =
+            |memories: &[Memory]| Size::of(&job, memories).or_without_reserve(memories, 4).fits(memories);
+        let [earlier, whole] = [memory_without_reserve, whole_memory].map(|need| (need(&job, 4).bytes(1), 1));
+        assert!(!fits_in_memory(&job, [earlier; 4].into_iter()) && runs(&[earlier; 4]));
+        assert!(memory_without_reserve(&job, 3).bytes(1) <= whole.0 && !runs(&[whole; 3]));
+    }
+
+    #[test]
     fn a_long_queue_is_sized_a_part_at_a_time_but_running_and_small_jobs_at_once() {
         let (small, mut deep) = (job(1024, 2), job(1024, 2));
         deep.spec.model.layers = 256;
@@ -327,6 +364,7 @@ mod tests {
                 is_stalled: false,
                 has_full_disks: false,
                 hosts_had: held.len(),
+                hosts_known: 2,
                 held,
                 avoid: Vec::new(),
             }

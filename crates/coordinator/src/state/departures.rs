@@ -4,7 +4,7 @@
 //! - A notice belongs to a session, so a host that has restarted has none. It repeats its notice to a new leader.
 //! - A host is *released* when it is told to leave, or is shown as drained. That happens only if it had no duty before its files
 //!   were counted, and has none in the event that releases it. It gets none afterwards.
-//! - No step is committed while one of its files is only on hosts that have a notice, unless no other host could take it.
+//! - No step is committed while one of its files is only on hosts that have a notice or are spot hosts, unless no other could take it.
 //! - Nothing durable names a spot host as part of the pool, so one that is forgotten may come back as a new one.
 
 use std::collections::BTreeSet;
@@ -49,7 +49,7 @@ impl Notice {
 
     /// Whether its host may still work for a job.
     pub fn leaves_time_for(&self, live: &Live, now: Instant) -> bool {
-        now < if live.is_endangered { self.shares_links_until } else { self.works_until }
+        now < self.works_until && (!live.is_endangered || now < self.shares_links_until)
     }
 }
 
@@ -58,6 +58,7 @@ impl Notice {
 pub(crate) struct Leaver {
     pub id: HostId,
     session: u64,
+    pub works_until: Instant,
     pub ends_at: Instant,
     /// Whether it has no duty, so that no step can become saved on its disk any more.
     pub is_free: bool,
@@ -85,6 +86,16 @@ impl State {
         self.notice(host).is_some_and(|notice| Instant::now() >= notice.works_until)
     }
 
+    /// Keeps the rest of a host's notice for handing over, and so ends the work of all jobs on it.
+    pub(super) fn keep_for_handing_over(&mut self, host: &HostId) {
+        let notice = self.hosts.get_mut(host).and_then(|host| host.session.as_mut()?.notice.as_mut());
+        if let Some(notice) = notice.filter(|notice| Instant::now() < notice.works_until) {
+            tracing::info!(%host, "it needs the rest of its notice to hand over saved steps");
+            notice.works_until = Instant::now();
+            self.order([Order::Announce]);
+        }
+    }
+
     /// Whether it has been released, or may be at any moment, so that not even a successor may start with it.
     pub(super) fn may_be_released(&self, host: &HostId) -> bool {
         self.hosts[host].drained && !planted(Bug::ReleasesASuccessorsHost)
@@ -99,10 +110,14 @@ impl State {
             && self.hosts.values().any(|host| host.is_spot())
     }
 
-    /// Whether all holders of some file that the job's generation writes may have a notice. One of each file's is stable.
+    /// Whether all holders of some file that the job's generation writes may have a notice or be spot hosts. One of each file's is
+    /// stable.
     pub fn may_leave_with_a_step(&self, job: &JobId) -> bool {
         let JobEntry { record, live } = &self.jobs[job];
-        let mut leavers = live.involved.iter().filter(|id| self.notice(id).is_some());
+        let mut leavers = live
+            .involved
+            .iter()
+            .filter(|id| self.notice(id).is_some() || self.hosts.get(*id).is_some_and(|it| it.is_spot()));
         leavers.clone().count() >= record.submission.job.spec.save.copies
             && leavers.any(|id| !self.hosts[id].is_spot())
     }
@@ -124,10 +139,11 @@ impl State {
     }
 
     fn leaver(&self, id: &HostId) -> Option<Leaver> {
-        let Notice { ends_at, .. } = self.notice(id).filter(|notice| !notice.is_let_go)?;
+        let Notice { works_until, ends_at, .. } = self.notice(id).filter(|notice| !notice.is_let_go)?;
         Some(Leaver {
             id: id.clone(),
             session: self.session(id)?.number,
+            works_until,
             ends_at,
             is_free: !self.has_duty(id),
         })

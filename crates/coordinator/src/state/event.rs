@@ -37,6 +37,8 @@ pub(crate) enum Event<'a> {
     HandedOver(Vec<Leaver>),
     /// The saved steps of these jobs have last copies on such hosts, and the unsaved steps with these manifests have none.
     LastCopiesCounted(BTreeSet<JobId>, Vec<FileId>),
+    /// At its pace so far, this host would not hand its saved steps over in time.
+    HandOverIsBehind(&'a HostId),
     HandOverEnded,
 
     /// The hosts have gathered, and the store has been compared with their disks. Clients are about to be answered.
@@ -85,8 +87,10 @@ pub(crate) enum Event<'a> {
     TakenBack(&'a Case, Duration),
     /// The job was no faster without the hosts of this case.
     NoFaster(&'a Case),
-    /// The link of this host, which keeps the job's copies, is narrow, as these words say.
+    /// The link of this host is narrow, as these words say.
     NarrowLink(&'a JobId, &'a HostId, String),
+    /// A sound link has carried so many bytes a second in this test.
+    CapacityTested(&'a health::CapacityTest, f64),
     /// The idle disks of this test would need these seconds for one host's part of a save.
     SpareDisksTested(&'a health::DiskTest, Vec<f64>),
     /// How far the hosts were starved in this test.
@@ -141,6 +145,10 @@ pub(crate) enum Event<'a> {
     Forget(&'a HostId),
     /// A job is about to be paused.
     Pausing(&'a JobId),
+    /// A client's order is about to end the job's generation.
+    OrderBegins(&'a JobId),
+    /// That order has been carried out, refused or given up.
+    OrderEnded(&'a JobId),
     /// A job may try all hosts again at once.
     Release(&'a JobId),
     SuspectsFound(&'a JobId, CachedSuspects),
@@ -162,6 +170,7 @@ impl State {
             Event::Left(host, session, heard_at) => self.host_left(host, session, heard_at),
             Event::HandedOver(hosts) => self.let_go(hosts),
             Event::LastCopiesCounted(endangered, safe) => self.note_last_copies(&endangered, &safe),
+            Event::HandOverIsBehind(host) => self.keep_for_handing_over(host),
             Event::HandOverEnded => {
                 self.note_last_copies(&BTreeSet::new(), &[]);
                 self.is_handing_over = false;
@@ -200,6 +209,7 @@ impl State {
             Event::TakenBack(case, well_for) => case.close(self, well_for),
             Event::NoFaster(case) => case.tolerate(self),
             Event::SpareDisksTested(test, saves_s) => test.note_result(self, &saves_s),
+            Event::CapacityTested(test, bytes_per_s) => test.note_result(self, bytes_per_s),
             Event::NarrowLink(job, holder, why) => self.note_narrow_link(job, holder, why),
             Event::SlowToLoad(test, starvation) => test.leave_out(self, starvation),
             Event::DataUnread(job, host, why) => self.job(job).live.note_unread_data(host, why),
@@ -254,6 +264,8 @@ impl State {
                 self.job(job).live.wind_down.ask_for_pause(Instant::now());
                 self.reschedule();
             }
+            Event::OrderBegins(job) => self.job(job).live.wind_down.begin_order(),
+            Event::OrderEnded(job) => self.end_order(job),
             Event::Release(job) => self.release(job),
             Event::SuspectsFound(job, suspects) => self.job(job).live.suspects = Some(suspects),
             Event::Verifying(job, step) => self.job(job).live.verified_step = step,

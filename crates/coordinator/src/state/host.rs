@@ -1,7 +1,6 @@
 //! A host as the leader knows it, and the events that change it. No I/O, but for a session's two queues.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::mpsc;
@@ -89,8 +88,6 @@ pub(crate) struct Session {
     /// The generation that it was last told to start, and where that generation's reports go.
     pub generation: Option<(GenerationId, mpsc::Sender<(HostId, Report)>)>,
     pub orders: mpsc::Sender<protocol::roster::ToHost>,
-    /// The other address at which this id still had a session when this one began.
-    pub displaced: Option<Arc<str>>,
     pub notice: Option<Notice>,
     /// What it was working on when it connected, until that is stopped or adopted.
     pub running: Option<Running>,
@@ -101,7 +98,7 @@ pub(crate) struct Session {
 impl Session {
     /// A job may be restored, or submitted while a host of an earlier release is away, so admission does not ensure this.
     pub fn can_read(&self, job: &Job) -> bool {
-        self.protocol >= 15 || !job.spec.has_keys_of_protocol_15()
+        Some(self.protocol) >= job.spec.protocol_needed()
     }
 
     /// Sends an order, or ends the session if the queue is full. An order is never silently lost.
@@ -140,15 +137,13 @@ impl State {
         }
     }
 
-    pub(super) fn host_joined(&mut self, mut session: Session, last_rank: Option<LastRank>) {
+    pub(super) fn host_joined(&mut self, session: Session, last_rank: Option<LastRank>) {
         let peer = session.info.peer.clone();
         self.arrivals += 1;
         self.forgotten.remove(&peer.id);
         let is_spot = session.info.is_spot;
         let is_new = !self.hosts.contains_key(&peer.id);
         let host = self.hosts.entry(peer.id.clone()).or_default();
-        let old_address = host.session.as_ref().map(|old| old.info.peer.address.clone());
-        session.displaced = old_address.filter(|address| *address != peer.address);
         (host.session, host.last_rank) = (Some(session), host.last_rank.take().or(last_rank));
         // A new host has no vote until the others have given it one.
         host.is_examined = is_new;
@@ -156,9 +151,9 @@ impl State {
         host.backoff.arrived(*host.heard_at.insert(Instant::now()));
         host.is_listed = false;
         host.draining |= is_new && self.register.drain_order(&peer.id).is_some_and(|order| order.draining);
+        // Whoever is shown a new host may count on its vote.
+        self.register.news += u64::from(is_new && !is_spot && self.register.has_quorum());
         if self.has_taken_over {
-            // Whoever is shown a new host may count on its vote.
-            self.register.news += u64::from(is_new && !is_spot);
             self.stop_earlier_work(&peer.id);
         }
         self.order([Order::Announce, Order::Repair]);

@@ -76,6 +76,8 @@ pub(crate) struct Live {
     pub was_current: bool,
     /// The generations that have failed since its last saved step.
     pub failures: u32,
+    /// How many of those have lost a spot host, and when the first did.
+    pub spot_losses: Option<(u32, Instant)>,
     /// Every host that the running generation computes on or writes to.
     pub involved: Vec<HostId>,
     /// Whether a generation is running that has saved nothing yet.

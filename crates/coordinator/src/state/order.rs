@@ -9,7 +9,7 @@ use trimtab_job::SelfTest;
 use trimtab_protocol as protocol;
 use trimtab_protocol::{Fault, Report};
 
-use crate::state::health::{Case, DiskTest, LinkTest, LoadingTest};
+use crate::state::health::{CapacityTest, Case, DiskTest, LinkTest, LoadingTest};
 use crate::state::jobs::draft::Draft;
 use crate::state::jobs::generation::Generation;
 use crate::state::jobs::hung_data::Occasion;
@@ -50,8 +50,10 @@ pub(crate) enum Task {
     ProbeDisk(JobId, HostId),
     /// Test slow hosts until they can be taken back.
     Checkups(Case),
-    /// Find out whether the link of a host that keeps a job's copies is narrow.
+    /// Find out whether the link of one of a job's hosts is narrow.
     TestLink(LinkTest),
+    /// Find out what a sound link can carry.
+    TestCapacity(CapacityTest),
     /// Find out whether idle hosts have much faster disks than a job's own.
     TestDisks(DiskTest),
     /// Find out whether a host that is loading a job's own model has a slow processor.

@@ -40,7 +40,6 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
         gone: gone.clone(),
         generation: None,
         orders,
-        displaced: None,
         notice: None,
         running: None,
         counted_elsewhere_until: Instant::now(),
@@ -345,5 +344,5 @@ fn a_host_of_the_earlier_release_gets_no_job_that_it_cannot_read_but_can_replay_
     let JobEntry { record, live } = &state.jobs[&job()];
     assert!(live.grant.is_empty() && live.unsuitable[&host("a")].1.contains("upgrade"));
     let replayed = decode_job(&encode_job(&record.submission.job)).unwrap();
-    assert!(!replayed.spec.has_keys_of_protocol_15());
+    assert_eq!(replayed.spec.protocol_needed(), None);
 }

@@ -126,6 +126,7 @@ impl Term {
                 Task::ProbeData(job, host, occasion) => hung_data::probe(&self, &job, &host, occasion).await,
                 Task::ProbeDisk(job, host) => hung_disks::probe(&self, &job, &host).await,
                 Task::Checkups(case) => health::follow(&self, &case).await,
+                Task::TestCapacity(test) => test.run(&self).await,
                 Task::TestLink(test) => test.run(&self).await,
                 Task::TestDisks(test) => test.run(&self).await,
                 Task::TestLoading(test) => test.run(&self).await,

@@ -432,7 +432,7 @@ async fn a_job_never_takes_up_the_steps_of_another_that_had_its_id() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn two_hosts_under_one_id_do_not_take_turns_for_ever() {
+async fn a_host_with_the_id_of_a_live_one_is_refused_until_that_has_gone() {
     let cluster = &mut Cluster::new();
     let leader = cluster.start_without_store(&[0]).await;
     until(async || !leader.hosts().is_empty()).await;
@@ -447,12 +447,21 @@ async fn two_hosts_under_one_id_do_not_take_turns_for_ever() {
         until(async || addresses().any(|found| &*found == address)).await;
     };
 
-    let _first = join_from("127.0.0.1:1").await.unwrap();
+    // Host 0 sends heartbeats.
+    let peer = Peer { address: "127.0.0.1:1".into(), ..info.peer.clone() };
+    let namesake = HostInfo { peer, heartbeat_timeout: TIMEOUT, ..info.clone() };
+    assert!(cluster.join(NUMERICS_VERSION, namesake).await.is_err_and(|why| why.contains("--id")));
+    assert_eq!(leader.hosts()[0].info.as_ref().map(|it| &it.peer), Some(&info.peer));
+
+    let first = join_from("127.0.0.1:1").await.unwrap();
     twin_is_at("127.0.0.1:1").await;
-    // So far this looks like a restart.
-    let _second = join_from("127.0.0.1:2").await.unwrap();
+    // The first is silent, so this may be a restart on another machine.
+    let (second, ()) = tokio::join!(join_from("127.0.0.1:2"), async {
+        sleep(Duration::from_millis(200)).await;
+        drop(first);
+    });
+    let _second = second.unwrap();
     twin_is_at("127.0.0.1:2").await;
-    assert!(join_from("127.0.0.1:1").await.err().unwrap().contains("--id"));
 }
 
 /// Any user gets that refusal, in the queue and in the job's status.

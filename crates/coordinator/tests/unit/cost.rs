@@ -12,7 +12,7 @@ fn look(commits: u32, usual_s: Option<f64>) -> Look {
         hosts_without: 8,
         stands_still: false,
         usual_disk_spell_s: 0.0,
-        have_disks_slowed: false,
+        have_all_slowed: false,
     }
 }
 

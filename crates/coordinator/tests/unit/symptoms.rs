@@ -7,6 +7,7 @@ const HOSTS: usize = 16;
 fn pool(change: impl Fn(usize, &mut Reading)) -> Vec<Reading> {
     let host = |rank: usize| {
         let mut reading = Reading {
+            timer_lag_s: 0.0,
             machine: rank as u32 / 2,
             disk: Load { busy_share: 0.1, seconds_per_call: 0.005, ..Load::default() },
             sync_s: 0.005,
@@ -176,4 +177,18 @@ fn the_worst_of_many_machines_has_a_mild_symptom_only_beyond_their_spread() {
     assert_eq!(suspects(0.25, 3.8), []);
     assert_eq!(suspects(0.25, 10.0), the_last);
     assert_eq!(suspects(0.05, 3.8), the_last, "among machines that are alike, it does stand out");
+}
+
+#[test]
+fn conditions_are_worse_once_most_hosts_are_starved_and_not_when_one_is() {
+    let with = |starvations: [f64; 3]| {
+        let host = |total_s| Reading {
+            compute: Load { total_s, ..Load::default() },
+            processor_s: Some(1.0),
+            ..Reading::default()
+        };
+        Conditions::of(&starvations.map(host))
+    };
+    let is_worse = |now| with(now).have_slower_processors(&[Some(with([1.5; 3]))]);
+    assert_eq!([[1.6; 3], [1.5, 1.5, 9.0], [3.0; 3]].map(is_worse), [false, false, true]);
 }

@@ -9,6 +9,8 @@ use super::template::ChatTemplate;
 use super::tokenizer::{OffsetTokenizer, Tokenizer};
 use crate::{DataError, Token};
 
+const REFUSAL_OF_TOOLS: &str = "{{ raise_exception('its tools need the tool_use template, so fetch that by running this once online') }}";
+
 /// A conversation, and the line or row that it came from.
 pub(super) struct Located<'a> {
     file: &'a InputFile,
@@ -106,8 +108,12 @@ pub(super) struct ChatEncoder {
 }
 
 impl ChatEncoder {
-    pub fn new(tokenizer: &Tokenizer) -> Result<Self, DataError> {
-        let format = ChatFormat::new(&tokenizer.special_tokens, &tokenizer.separator)?;
+    pub fn new(tokenizer: &Tokenizer, refuses_tools: bool) -> Result<Self, DataError> {
+        let mut special_tokens = tokenizer.special_tokens.clone();
+        if refuses_tools {
+            special_tokens.tool_use_template = Some(REFUSAL_OF_TOOLS.into());
+        }
+        let format = ChatFormat::new(&special_tokens, &tokenizer.separator)?;
         Ok(Self { format, tokenizer: tokenizer.with_offsets()? })
     }
 

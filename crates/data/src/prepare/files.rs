@@ -118,7 +118,14 @@ impl InputFile {
 }
 
 fn lower_case_extension(path: &Path) -> String {
-    path.extension().unwrap_or_default().to_string_lossy().to_lowercase()
+    let extension = path.extension().unwrap_or_default().to_string_lossy().to_lowercase();
+    // Beam and TensorFlow put a shard's number after it.
+    match Vec::from_iter(extension.split('-'))[..] {
+        [kind, shard, "of", shards] if [shard, shards].iter().all(|it| it.parse::<u32>().is_ok()) => {
+            kind.into()
+        }
+        _ => extension,
+    }
 }
 
 impl Length for InputFile {

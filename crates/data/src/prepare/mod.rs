@@ -5,9 +5,12 @@
 //!   the text into pieces, while all others tokenize the pieces before.
 
 mod chat;
+mod delta;
 mod files;
 mod jinja;
 mod listing;
+mod one_object;
+mod other_tables;
 mod parquet_json;
 mod pieces;
 mod records;
@@ -74,6 +77,8 @@ pub enum Vocabulary {
     Size(usize),
     /// A `tokenizer.json`, or a folder that has one.
     File(PathBuf),
+    /// The same, but the folder lacks its model's `tool_use` template, so conversations with tools are refused.
+    FileWithoutToolUse(PathBuf),
     /// That of this data set, whose sources are all taken over too.
     Dataset(Arc<Dataset>),
 }
@@ -165,7 +170,11 @@ fn hash_inputs(recipe: &Recipe, sources: &[(&String, Source)], tokenizer: &Token
     let mut hasher = blake3::Hasher::new();
     let Recipe { sources: named, field, separator, .. } = recipe;
     let settings = (named, field, separator, recipe.extended().map(Dataset::digest), tokenizer.vocab);
-    hasher.update(format!("{settings:?} {:?}", tokenizer.special_tokens).as_bytes()).update(&tokenizer.json);
+    hasher
+        .update(
+            format!("{settings:?} {:?} {:?}", tokenizer.special_tokens, tokenizer.named_tokens).as_bytes(),
+        )
+        .update(&tokenizer.json);
     // Another build may tokenize differently.
     let program = std::env::current_exe().ok().and_then(|path| InputFile::local(path).ok());
     for file in sources.iter().flat_map(|(_, source)| source.files()).chain(&program) {
@@ -182,8 +191,10 @@ fn tokenize(
     report: &(dyn Fn(Progress) + Sync),
 ) -> Result<Dataset, DataError> {
     let has_chat = sources.iter().any(|(_, source)| matches!(source, Source::Chat(_)));
+    let refuses_tools =
+        matches!(recipe.vocabulary, Vocabulary::FileWithoutToolUse(_)) && recipe.chat_template.is_none();
     let (chat, needs_utf8) =
-        (has_chat.then(|| ChatEncoder::new(tokenizer)).transpose()?, recipe.needs_utf8());
+        (has_chat.then(|| ChatEncoder::new(tokenizer, refuses_tools)).transpose()?, recipe.needs_utf8());
     let mut writer = DatasetWriter::create(out, tokenizer.vocab, &tokenizer.json)?;
     writer.set_special_tokens(tokenizer.special_tokens.clone());
     writer.set_named_tokens(tokenizer.named_tokens.clone());
@@ -195,13 +206,19 @@ fn tokenize(
     for (name, source) in sources {
         match source {
             Source::Text(files) => {
-                let text = files
-                    .iter()
-                    .flat_map(|file| text::read(file, field, needs_utf8, &tokenizer.separator, on_read));
+                let text = files.iter().flat_map(|file| {
+                    text::read(
+                        file,
+                        field,
+                        needs_utf8,
+                        &tokenizer.separator,
+                        tokenizer.document_mark(),
+                        on_read,
+                    )
+                });
                 let end_of_text = tokenizer.end_of_text().map(|token| token.text.as_str());
                 let splits_between = |before: &[u8], after: &[u8]| tokenizer.splits_between(before, after);
-                let pieces =
-                    pieces::in_documents(Pieces::new(text, end_of_text, Some(&splits_between)), end_of_text);
+                let pieces = pieces::in_documents(Pieces::new(text, end_of_text, Some(&splits_between)));
                 encode_on_all_cores(
                     pieces,
                     |piece| tokenizer.encode(piece),
@@ -234,7 +251,9 @@ fn choose_tokenizer(
         (recipe.separator.as_deref(), recipe.chat_template.as_ref().map(read).transpose()?);
     let tokenized = sources.iter().filter(|source| matches!(source, Source::Tokens(_))).count();
     match recipe.vocabulary {
-        Vocabulary::File(ref path) => Tokenizer::load(Pretrained::read(path)?, separator, chat_template),
+        Vocabulary::File(ref path) | Vocabulary::FileWithoutToolUse(ref path) => {
+            Tokenizer::load(Pretrained::read(path)?, separator, chat_template)
+        }
         Vocabulary::Dataset(ref old) => {
             Tokenizer::of_dataset(old, separator, chat_template, tokenized == sources.len())
         }

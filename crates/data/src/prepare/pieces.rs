@@ -7,6 +7,8 @@
 
 use crate::DataError;
 
+/// Follows the end-of-text token that ends a document, unlike one within it. No UTF-8 has this byte.
+pub(super) const DOCUMENT_MARK: u8 = 0xff;
 const PIECE_BYTES: usize = 64 << 10;
 /// How much of the text on each side of a cut is tokenized to check it.
 const CONTEXT_BYTES: usize = 256;
@@ -48,10 +50,8 @@ impl<I: Iterator<Item = Result<Vec<u8>, DataError>>> Iterator for Pieces<'_, I> 
             }
         }
         let text = &self.buffer[self.taken..];
-        let at = cut(&text[..=PIECE_BYTES + ahead_bytes], self.splits_between);
-        let mut nearby = at.saturating_sub(self.end_of_text.len()).max(1)..at;
-        let piece =
-            text[..nearby.find(|at| text[*at..].starts_with(&self.end_of_text)).unwrap_or(at)].to_vec();
+        let at = cut(&text[..=PIECE_BYTES + ahead_bytes], &self.end_of_text, self.splits_between);
+        let piece = text[..start_of_token(text, &self.end_of_text, at).unwrap_or(at)].to_vec();
         self.taken += piece.len();
         Some(Ok(piece))
     }
@@ -63,10 +63,9 @@ pub(super) struct Piece {
     pub is_continuation: bool,
 }
 
-/// Hands what follows a piece's last end-of-text token to the next piece, so that only long documents are cut.
+/// Hands what follows a piece's last [`DOCUMENT_MARK`] to the next piece, so that only long documents are cut.
 pub(super) fn in_documents(
     mut pieces: impl Iterator<Item = Result<Vec<u8>, DataError>>,
-    end_of_text: Option<&str>,
 ) -> impl Iterator<Item = Result<Piece, DataError>> {
     let (mut rest, mut is_inside_document) = (Vec::new(), false);
     std::iter::from_fn(move || {
@@ -77,25 +76,32 @@ pub(super) fn in_documents(
             None if text.is_empty() => return None,
             None => {}
         }
-        let end = end_of_text.filter(|token| !token.is_empty()).and_then(|token| {
-            Some(text.windows(token.len()).rposition(|found| found == token.as_bytes())? + token.len())
-        });
+        let end = text.iter().rposition(|byte| *byte == DOCUMENT_MARK).map(|at| at + 1);
         rest = text.split_off(end.unwrap_or(text.len()));
         Some(Ok(Piece { text, is_continuation: std::mem::replace(&mut is_inside_document, end.is_none()) }))
     })
 }
 
+/// Where the `token` begins that a cut `at` would divide or directly follow.
+fn start_of_token(text: &[u8], token: &[u8], at: usize) -> Option<usize> {
+    (at.saturating_sub(token.len()).max(1)..at).find(|at| text[*at..].starts_with(token))
+}
+
 /// The last good place to cut `text`, in the second half of a piece.
-fn cut(text: &[u8], splits_between: Option<SplitsBetween>) -> usize {
+fn cut(text: &[u8], end_of_text: &[u8], splits_between: Option<SplitsBetween>) -> usize {
     let starts_char = |at: usize| text[at] & 0xc0 != 0x80;
     let kinds: [&dyn Fn(usize) -> bool; 3] = [
         &|at| text[at] == b' ' && text[at - 1].is_ascii_graphic(),
         &|at| text[at].is_ascii_whitespace() && !text[at - 1].is_ascii_whitespace(),
         &starts_char,
     ];
+    // Such a cut would be moved to a place that has not been checked.
+    let stays = |at: &usize| splits_between.is_none() || start_of_token(text, end_of_text, *at).is_none();
     let places = || {
         let latest_first = || (PIECE_BYTES / 2..=PIECE_BYTES).rev();
-        kinds.iter().flat_map(move |is| latest_first().filter(move |at| is(*at)).take(CUTS_CHECKED_MAX))
+        kinds
+            .iter()
+            .flat_map(move |is| latest_first().filter(move |at| is(*at)).filter(stays).take(CUTS_CHECKED_MAX))
     };
     let keeps_tokens = |from: usize, at: usize| {
         splits_between.is_none_or(|splits_between| {

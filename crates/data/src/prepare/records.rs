@@ -16,16 +16,16 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::files::{Format, InputFile, OnRead};
-use super::parquet_json;
+use super::parquet_json::{self, StandIn};
 use super::table::{RowError, Rows};
 use crate::DataError;
 
 pub(super) const MESSAGES_FIELD: &str = "messages";
 /// Without `--field`, the first of these that a record has. A conversation also takes the place of an empty text.
-const DEFAULT_FIELDS: [&str; 2] = ["text", MESSAGES_FIELD];
+pub(super) const DEFAULT_FIELDS: [&str; 2] = ["text", MESSAGES_FIELD];
 /// Beside a conversation: the functions that the assistant may call.
 pub(super) const TOOLS_FIELD: &str = "tools";
-const RECORD_BYTES_MAX: u64 = 1 << 28;
+pub(super) const RECORD_BYTES_MAX: u64 = 1 << 28;
 /// Stands for the `NaN` and `Infinity` that Python writes. It is valid JSON, and too large for any real number.
 const NOT_FINITE: &str = "9e99999";
 const PARQUET_ROWS_AT_ONCE: usize = 64;
@@ -40,6 +40,14 @@ pub(super) struct Conversation {
     pub json: String,
     /// The key of its list of messages.
     pub field: String,
+    /// If `json` has [stand-ins](StandIn): the record with others, and why it is refused if that changes its text.
+    pub variant: Option<(String, String)>,
+}
+
+impl Conversation {
+    pub fn new(json: String, field: &str) -> Self {
+        Self { json, field: field.into(), variant: None }
+    }
 }
 
 /// Each record with its line or row, counted from 1. Stop at the first error: what follows it means nothing.
@@ -170,7 +178,7 @@ fn read_object(reader: impl BufRead) -> io::Result<Vec<u8>> {
 }
 
 /// Values stay text, so that one which is never read cannot be at fault.
-type Fields<'a> = BTreeMap<String, &'a RawValue>;
+pub(super) type Fields<'a> = BTreeMap<String, &'a RawValue>;
 
 fn parse_json(json: &[u8], field: Option<&str>) -> Result<Option<Record>, String> {
     let json = utf8(json)?.trim_start_matches('\u{feff}').trim();
@@ -200,7 +208,7 @@ fn parse_json(json: &[u8], field: Option<&str>) -> Result<Option<Record>, String
             if !finite.is_empty() && json.contains(NOT_FINITE) {
                 return Err("has NaN or Infinity in its conversation; replace that with null".into());
             }
-            Ok(Some(Record::Conversation(Conversation { json, field: field.into() })))
+            Ok(Some(Record::Conversation(Conversation::new(json, field))))
         }
         _ => Err(no_text(field, &present)),
     };
@@ -212,7 +220,7 @@ fn parse_json(json: &[u8], field: Option<&str>) -> Result<Option<Record>, String
     }
 }
 
-fn with_finite_numbers(json: &str) -> String {
+pub(super) fn with_finite_numbers(json: &str) -> String {
     static STRING_OR_NOT_FINITE: LazyLock<Regex> =
         LazyLock::new(|| Regex::new(r#""(?:[^"\\]|\\.)*"|NaN|-?Infinity"#).expect("the pattern is constant"));
     let (mut finite, mut copied) = (String::new(), 0);
@@ -344,13 +352,30 @@ fn parquet<'a>(
 }
 
 fn parse_row(row: &Row, columns: &Type, field: &str) -> Result<Option<Record>, String> {
+    let [mut one, mut other] = StandIn::both();
+    let mut record = parse_row_with(row, columns, field, &mut one)?;
+    if let (Some(Record::Conversation(conversation)), Some(problem)) = (&mut record, one.problem) {
+        let Some(Record::Conversation(variant)) = parse_row_with(row, columns, field, &mut other)? else {
+            return Err(problem);
+        };
+        conversation.variant = Some((variant.json, problem));
+    }
+    Ok(record)
+}
+
+fn parse_row_with(
+    row: &Row,
+    columns: &Type,
+    field: &str,
+    stand_in: &mut StandIn,
+) -> Result<Option<Record>, String> {
     if columns.get_fields().iter().any(|column| column.name() == field && parquet_json::is_json(column)) {
         // A null is left out of the row's JSON.
         let is_null = row.get_column_iter().any(|(name, value)| name == field && *value == Field::Null);
         return if is_null {
             Ok(None)
         } else {
-            parse_json(parquet_json::of_row(row, columns)?.as_bytes(), Some(field))
+            parse_json(parquet_json::of_row(row, columns, stand_in)?.as_bytes(), Some(field))
         };
     }
     match row.get_column_iter().find(|(name, _)| *name == field).map(|(_, value)| value) {
@@ -358,8 +383,8 @@ fn parse_row(row: &Row, columns: &Type, field: &str) -> Result<Option<Record>, S
         Some(Field::Bytes(text)) => document(text.data(), field),
         Some(Field::Null) => Ok(None),
         Some(Field::ListInternal(_)) => {
-            let json = parquet_json::of_row(row, columns)?;
-            Ok(Some(Record::Conversation(Conversation { json, field: field.into() })))
+            let json = parquet_json::of_row(row, columns, stand_in)?;
+            Ok(Some(Record::Conversation(Conversation::new(json, field))))
         }
         _ => Err(format!("has neither text nor messages in column {field:?}; use --field")),
     }

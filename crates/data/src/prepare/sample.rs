@@ -23,7 +23,7 @@ pub(super) fn of_sources(
     let end_of_text = special_tokens.end_of_text.as_ref().map(|token| token.text.as_str());
     let of_source = |source: &&Source| match source {
         Source::Text(files) => of_files(files, budget_bytes, |file| {
-            Pieces::new(text::read(file, field, true, separator, &|_| ()), end_of_text, None)
+            Pieces::new(text::read(file, field, true, separator, None, &|_| ()), end_of_text, None)
         }),
         Source::Chat(files) => {
             let format = ChatFormat::new(special_tokens, separator)?;

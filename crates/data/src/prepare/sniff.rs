@@ -3,6 +3,7 @@
 use std::io::Read;
 
 use super::files::{Format, InputFile};
+use super::one_object::{self, Shape};
 use super::records;
 use super::table::Rows;
 use crate::DataError;
@@ -20,6 +21,8 @@ pub(super) enum Contents {
     OtherTable(DataError),
     /// One JSON object without the field, as settings are.
     Object(DataError),
+    /// One such object that may also be a table.
+    ObjectOrTable(DataError),
     Text,
     Binary,
 }
@@ -59,7 +62,11 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
         return Ok(Contents::Table);
     }
     Ok(match suffix.as_str() {
-        "json" if records.next().transpose()?.is_none() => Contents::Object(error),
+        "json" if records.next().transpose()?.is_none() => match one_object::shape(file)? {
+            Shape::Document => Contents::Object(error),
+            Shape::Either => Contents::ObjectOrTable(error),
+            Shape::Table => Contents::OtherTable(error),
+        },
         "json" | "csv" | "tsv" => Contents::OtherTable(error),
         _ if records::starts_with_json_lines(file)? => Contents::OtherTable(error),
         _ => Contents::Text,

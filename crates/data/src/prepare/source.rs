@@ -4,6 +4,7 @@
 //! - What lies beside a corpus never takes its place: if the corpus cannot be read, the source is refused.
 //! - Every file that is left out is reported. See journal/decisions/data/finding-the-corpus.md.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::Path;
 
@@ -29,6 +30,8 @@ const FOREIGN_SUFFIXES: &str = "ds bin tokens npz npy pt pkl h5 arrow feather av
 const BINARY_PER_TEXT_MAX: u64 = 100;
 /// Of what is taken for a side file although its name does not say so.
 const SIDE_FILE_BYTES_MAX: u64 = 64 << 10;
+/// Of a table, such as those for training, validation and tests.
+const SPLITS_MAX: usize = 4;
 const LFS_POINTER_START: &[u8] = b"version https://git-lfs.github.com/spec/";
 const LFS_POINTER_BYTES: Range<u64> = 120..1024;
 const FORMATS: &str = "text, JSON, CSV, TSV, Parquet, .npy, or Megatron .bin with its .idx";
@@ -48,7 +51,8 @@ impl Source {
         needs_utf8: bool,
         on_skip: &dyn Fn(&Path, &str),
     ) -> Result<Self, DataError> {
-        let mut files = without_working_folders(place, super::listing::list(place, on_skip)?, on_skip);
+        let files = super::delta::without_outdated(super::listing::list(place, on_skip)?, on_skip)?;
+        let mut files = without_working_folders(place, files, on_skip);
         files.par_iter().map(refuse_lfs_pointer).find_first(Result::is_err).transpose()?;
         let arrays = if is_tokenized(&files)? { TokenArray::take_from(&mut files)? } else { Vec::new() };
         if !arrays.is_empty() {
@@ -92,6 +96,11 @@ impl Source {
             return Ok(Self::Text(readable));
         }
         let (plain, chat): (Vec<_>, _) = readable.into_iter().partition(|file| file.format == Format::Text);
+        if field.is_none() && weight(plain.iter()) > chat.iter().map(|file| file.bytes).sum() {
+            let problem = "has conversations, but most of its source is plain text; give --field messages to read only the \
+                           conversations, or move it away to read the text";
+            return Err(DataError::bad_input(&chat[0].path, problem));
+        }
         plain.iter().for_each(|file| on_skip(&file.path, "the source has conversations"));
         Ok(Self::Chat(chat))
     }
@@ -135,10 +144,18 @@ fn is_tokenized(files: &[InputFile]) -> Result<bool, DataError> {
     if arrays.is_empty() {
         return Ok(false);
     }
-    let mut indices = arrays.iter().filter(|file| file.extension() == "idx").peekable();
-    let has_index = indices.peek().is_some();
-    let text = weight(others.into_iter().filter(|file| !has_index || is_plain(file)));
-    if arrays.iter().map(|file| file.bytes).sum::<u64>() > text {
+    let (indices, arrays): (Vec<_>, Vec<_>) = arrays.into_iter().partition(|file| file.extension() == "idx");
+    let bins = arrays.iter().filter(|file| file.extension() == "bin");
+    let stems = BTreeSet::from_iter(bins.map(|file| file.path.with_extension("")));
+    // An index without a `.bin` is one of lines, unless it has Megatron's header.
+    let mut of_tokens = Vec::new();
+    for &file in &indices {
+        if stems.contains(&file.path.with_extension("")) || is_megatron_index(file)? {
+            of_tokens.push(file);
+        }
+    }
+    let text = weight(others.into_iter().filter(|file| of_tokens.is_empty() || is_plain(file)));
+    if arrays.iter().chain(&of_tokens).map(|file| file.bytes).sum::<u64>() > text {
         return Ok(true);
     }
     let problem =
@@ -179,6 +196,20 @@ fn is_plain(file: &InputFile) -> bool {
     file.format == Format::Text && !is_among(&file.suffix().0, "json csv tsv")
 }
 
+/// Tables come as a few splits or as large shards, and documents as many small files.
+fn tell_objects_from_tables(files: Vec<(InputFile, Contents)>) -> Vec<(InputFile, Contents)> {
+    let is_small = |file: &InputFile| file.bytes <= SIDE_FILE_BYTES_MAX;
+    let unclear =
+        files.iter().filter(|(file, it)| is_small(file) && matches!(it, Contents::ObjectOrTable(_)));
+    let are_many = unclear.count() > SPLITS_MAX;
+    let tell = |(file, contents)| match contents {
+        Contents::ObjectOrTable(error) if are_many && is_small(&file) => (file, Contents::Object(error)),
+        Contents::ObjectOrTable(error) => (file, Contents::OtherTable(error)),
+        contents => (file, contents),
+    };
+    files.into_iter().map(tell).collect()
+}
+
 /// The files to read, each with the format to read it in.
 fn choose(
     files: Vec<(InputFile, Contents)>,
@@ -186,6 +217,7 @@ fn choose(
     has_binary: bool,
     on_skip: &dyn Fn(&Path, &str),
 ) -> Result<Vec<InputFile>, DataError> {
+    let files = tell_objects_from_tables(files);
     let of_kind =
         |is: fn(&Contents) -> bool| files.iter().filter(move |(_, it)| is(it)).map(|(file, _)| file);
     let records: u64 =
@@ -193,15 +225,9 @@ fn choose(
     let other_tables = weight(of_kind(|it| matches!(it, Contents::OtherTable(_))));
     let objects = weight(of_kind(|it| matches!(it, Contents::Object(_))));
     let text = weight(of_kind(|it| matches!(it, Contents::Text)));
-    // Without a field to look for, a folder of JSON objects is one of documents. But an object that is nearly all of the
-    // source, or a large one where objects are most of it, is a table in another form, as pandas writes one.
-    let lone = Vec::from_iter(
-        of_kind(|it| matches!(it, Contents::Object(_)))
-            .filter(|it| (text == 0 || objects > text) && !has_binary && !has_side_name(it)),
-    );
-    let are_tables = has_field
-        || (lone.len() == 1 && text <= objects / 10)
-        || lone.iter().any(|file| file.bytes > SIDE_FILE_BYTES_MAX);
+    // Without a field to look for, a folder of JSON objects is one of documents. But one object alone is a table of some shape.
+    let counted = of_kind(|it| matches!(it, Contents::Object(_))).filter(|it| !has_side_name(it));
+    let are_tables = has_field || text == 0 && !has_binary && counted.count() == 1;
     let (other_tables, text) =
         if are_tables { (other_tables + objects, text) } else { (other_tables, text + objects) };
     let is_of_records = records + other_tables > text;

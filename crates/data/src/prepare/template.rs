@@ -12,6 +12,7 @@ use std::ops::Range;
 use super::jinja::{self, Error, Rendered, Template, Value};
 use super::records::{Conversation, TOOLS_FIELD};
 use crate::SpecialTokens;
+use crate::special_tokens::ANSWER_ROLES;
 
 pub(super) struct ChatTemplate {
     usual: Template,
@@ -23,9 +24,20 @@ pub(super) struct ChatTemplate {
     turn_openers: Vec<String>,
 }
 
-/// What data sets call the assistant, and the others. Any further role is taken for the assistant's where nobody else answers.
-const ANSWER_ROLES: [&str; 7] = ["assistant", "gpt", "chatgpt", "model", "bot", "chatbot", "ai"];
+/// What data sets call those who are not the assistant. Any further role is taken for the assistant's where nobody else answers.
 const PROMPT_ROLES: [&str; 7] = ["system", "developer", "user", "human", "tool", "function", "ipython"];
+
+/// Whether data sets mean the assistant by this role, or its call of a tool, as in `function_call`.
+fn names_the_assistant(role: &str) -> bool {
+    let role = role.trim().to_ascii_lowercase();
+    let first_word = role.split(|it: char| !it.is_ascii_alphabetic()).next().unwrap_or_default();
+    ANSWER_ROLES.contains(&&*role)
+        || ["assistant", "gpt"].contains(&first_word)
+        || matches!(
+            role.trim_end_matches('s').replace(['_', '-', ' '], "").as_str(),
+            "functioncall" | "toolcall" | "tooluse"
+        )
+}
 
 /// What the template knows as `bos_token` and `eos_token`. Each is empty if there is no such token.
 struct Delimiters {
@@ -63,7 +75,7 @@ impl ChatTemplate {
             let json = format!(
                 r#"{{"messages": [{{"role": "user", "content": "?"}}, {{"role": "assistant", "content": "{ANSWER}"}}{next}]}}"#
             );
-            let text = self.render(&Conversation { json, field: "messages".into() }).ok()?.text;
+            let text = self.render_record(&json, "messages").ok()?.text;
             Some(text.rsplit_once(ANSWER)?.1.trim().to_owned())
         };
         if self.usual.has_generation_blocks || after_answer(None).is_none_or(|closing| !closing.is_empty()) {
@@ -80,8 +92,7 @@ impl ChatTemplate {
             let json = format!(
                 r#"{{"messages": [{{"role": "user", "content": "?"}}, {{"role": "assistant", "content": "!"{calls}}}, {{"role": "{role}", "content": "{QUESTION}"}}]}}"#
             );
-            let Rendered { text, assistant } =
-                self.render(&Conversation { json, field: "messages".into() }).ok()?;
+            let Rendered { text, assistant } = self.render_record(&json, "messages").ok()?;
             let block = assistant.last().filter(|_| self.usual.has_generation_blocks)?;
             Some((text.get(block.clone())?.trim_end().to_owned(), text[block.end..].trim_start().to_owned()))
         };
@@ -103,9 +114,19 @@ impl ChatTemplate {
     }
 
     /// An error completes a sentence that starts with the record's place.
-    pub fn render(&self, conversation: &Conversation) -> Result<Rendered, String> {
-        let record = jinja::parse_json(&conversation.json).map_err(refusal)?;
-        let messages = match record.field(&conversation.field) {
+    pub fn render(&self, Conversation { json, field, variant }: &Conversation) -> Result<Rendered, String> {
+        let rendered = self.render_record(json, field);
+        let Some((json, problem)) = variant else { return rendered };
+        match (rendered, self.render_record(json, field)) {
+            (Ok(one), Ok(other)) if one.text == other.text && one.assistant == other.assistant => Ok(one),
+            (Err(refusal), Err(_)) => Err(format!("{refusal}. It also {problem}")),
+            _ => Err(problem.clone()),
+        }
+    }
+
+    fn render_record(&self, json: &str, field: &str) -> Result<Rendered, String> {
+        let record = jinja::parse_json(json).map_err(refusal)?;
+        let messages = match record.field(field) {
             Some(Value::List(messages)) => {
                 messages.iter().map(normalized).collect::<Result<_, _>>().map_err(refusal)?
             }
@@ -121,8 +142,8 @@ impl ChatTemplate {
         // Such a turn would be rendered, and silently get no loss, unless the template marks it.
         let answers = messages.iter().filter(|message| role(message) == Some("assistant")).count();
         let may_be_an_answer = |role: &&str| {
-            let is_among = |names: &[&str]| names.iter().any(|name| role.trim().eq_ignore_ascii_case(name));
-            *role != "assistant" && (is_among(&ANSWER_ROLES) || answers == 0 && !is_among(&PROMPT_ROLES))
+            let is_of_a_prompt = PROMPT_ROLES.iter().any(|name| role.trim().eq_ignore_ascii_case(name));
+            *role != "assistant" && !is_of_a_prompt && (answers == 0 || names_the_assistant(role))
         };
         if let Some(role) = messages.iter().filter_map(role).find(may_be_an_answer)
             && rendered.as_ref().is_ok_and(|it| it.assistant.len() <= answers)

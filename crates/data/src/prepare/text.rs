@@ -13,17 +13,18 @@ const FRAGMENT_BYTES: u64 = 64 << 10;
 
 type Fragments<'a> = Box<dyn Iterator<Item = Result<Vec<u8>, DataError>> + Send + 'a>;
 
-/// Stop at the first error: what follows it means nothing.
+/// Stop at the first error: what follows it means nothing. Any `mark` follows each document's separator.
 pub(super) fn read<'a>(
     file: &'a InputFile,
     field: Option<&'a str>,
     needs_utf8: bool,
     separator: &'a str,
+    mark: Option<u8>,
     on_read: OnRead<'a>,
 ) -> Fragments<'a> {
     if file.format == Format::Text {
         return match file.open(on_read) {
-            Ok(reader) => plain(file, reader, separator),
+            Ok(reader) => plain(file, reader, separator, mark),
             Err(error) => Box::new(iter::once(Err(file.unreadable(error)))),
         };
     }
@@ -32,7 +33,7 @@ pub(super) fn read<'a>(
             if needs_utf8 {
                 records::utf8(&text).map_err(|problem| records::refuse(file, number, problem))?;
             }
-            Ok(separated(text, separator))
+            Ok(separated(text, separator, mark))
         }
         (number, Record::Conversation(_)) => Err(records::refuse(
             file,
@@ -42,21 +43,27 @@ pub(super) fn read<'a>(
     }))
 }
 
-fn separated(mut document: Vec<u8>, separator: &str) -> Vec<u8> {
+fn separated(mut document: Vec<u8>, separator: &str, mark: Option<u8>) -> Vec<u8> {
     if !document.is_empty() && !document.ends_with(separator.as_bytes()) {
         document.extend_from_slice(separator.as_bytes());
     }
+    document.extend(mark.filter(|_| !document.is_empty()));
     document
 }
 
-fn plain<'a>(file: &'a InputFile, mut reader: impl Read + Send + 'a, separator: &'a str) -> Fragments<'a> {
+fn plain<'a>(
+    file: &'a InputFile,
+    mut reader: impl Read + Send + 'a,
+    separator: &'a str,
+    mark: Option<u8>,
+) -> Fragments<'a> {
     // The last bytes are held back until it is known whether the file ends with the separator.
     let mut held = Some(Vec::new());
     Box::new(iter::from_fn(move || {
         let mut fragment = held.take()?;
         Some(match reader.by_ref().take(FRAGMENT_BYTES).read_to_end(&mut fragment) {
             Err(error) => Err(file.unreadable(error)),
-            Ok(0) => Ok(separated(fragment, separator)),
+            Ok(0) => Ok(separated(fragment, separator, mark)),
             Ok(_) => {
                 held = Some(fragment.split_off(fragment.len().saturating_sub(separator.len())));
                 Ok(fragment)

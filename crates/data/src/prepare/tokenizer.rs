@@ -17,7 +17,7 @@ use tokenizers_trainer::models::wordlevel::WordLevel;
 use tokenizers_trainer::pre_tokenizers::byte_level::ByteLevel;
 use tokenizers_trainer::pre_tokenizers::whitespace::WhitespaceSplit;
 
-use super::pieces::Piece;
+use super::pieces::{DOCUMENT_MARK, Piece};
 use crate::pretrained::Pretrained;
 use crate::special_tokens::{END_OF_TEXT_SPELLINGS, added_token};
 use crate::{DataError, Dataset, SpecialTokens, Token, VOCAB_MAX};
@@ -59,7 +59,7 @@ impl Tokenizer {
             json: to_json(&byte_level(model)),
             separator: separator.unwrap_or(NEWLINE).into(),
             special_tokens: SpecialTokens { chat_template, ..SpecialTokens::default() },
-            named_tokens: None,
+            named_tokens: Some(BTreeMap::new()),
             model: None,
             older_model: None,
         }
@@ -257,6 +257,11 @@ impl Tokenizer {
         self.special_tokens.end_of_text.as_ref()
     }
 
+    /// What [`Self::encode`] expects after each document.
+    pub fn document_mark(&self) -> Option<u8> {
+        self.end_of_text().map(|_| DOCUMENT_MARK)
+    }
+
     pub fn encode(&self, Piece { text, is_continuation }: &Piece) -> Result<Vec<u32>, DataError> {
         let Some(model) = &self.model else {
             return Ok(text.iter().map(|byte| u32::from(*byte)).collect());
@@ -271,14 +276,19 @@ impl Tokenizer {
             model.encode_into(text, &options, &mut encoded).map_err(cannot_encode)?;
             Ok(encoded.drain(..).map(|token| token.id()).collect())
         };
-        let text = str::from_utf8(text).map_err(cannot_encode)?;
         // Each document alone, since some tokenizers treat the start of a text specially.
-        for (number, document) in documents(text, self.end_of_text()).enumerate() {
-            tokens.extend(self.end_of_text().filter(|_| number > 0).map(|token| token.id));
+        for (number, document) in text.split_inclusive(|byte| *byte == DOCUMENT_MARK).enumerate() {
+            let whole = document.strip_suffix(&[DOCUMENT_MARK]);
+            let document = str::from_utf8(whole.unwrap_or(document)).map_err(cannot_encode)?;
+            let ended = whole
+                .and(self.end_of_text())
+                .and_then(|it| Some((document.strip_suffix(&it.text)?, Some(it.id))));
+            let (document, end) = ended.unwrap_or((document, None));
             tokens.extend(match number == 0 && *is_continuation {
                 true => encode_continuation(document, &mut encode)?,
                 false => encode(document)?,
             });
+            tokens.extend(end);
         }
         Ok(tokens)
     }

@@ -62,6 +62,18 @@ impl<'a> Class<'a> {
         Some(Self { name, entry: TABLE["classes"].get(name)?, config })
     }
 
+    /// Whether `AutoTokenizer` takes the file as it is all the same, for the name that it is given.
+    pub fn is_overruled_for(&self, repository: &str) -> bool {
+        let patterns = TABLE["names_with_a_wrong_class"].as_array().into_iter().flatten();
+        let mut patterns = patterns.filter_map(|it| glob::Pattern::new(it.as_str()?).ok());
+        !has_own_code(self.config) && patterns.any(|it| it.matches(&repository.to_lowercase()))
+    }
+
+    /// Whether it pads on the left unless the folder says otherwise.
+    pub fn pads_left(&self) -> bool {
+        self.entry["pads_left"] == true
+    }
+
     /// The special tokens that it has unless the folder names others.
     pub fn default_tokens(&self) -> impl Iterator<Item = (&'a String, &'a Value)> {
         entries(&self.entry["tokens"])

@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 
 use super::files::{CONFIG_FILE, is_of_a_tokenizer, is_older_vocabulary, names_in};
-use super::{Pretrained, read_json};
+use super::{Pretrained, pads_left, read_json};
 use crate::{DataError, TOKENIZER_FILE};
 
 /// Copies the tokenizer of the folder `from`, if it has one. The folder `to` must have its `config.json` already.
@@ -27,10 +27,19 @@ pub fn copy_tokenizer(from: &Path, to: &Path) -> Result<(), DataError> {
         return Ok(());
     }
     let Pretrained { json, tokens, .. } = Pretrained::read(from)?;
-    if Pretrained::read(to).is_ok_and(|copy| copy.json == json && copy.tokens == tokens) {
+    let config = read_json(&from.join(CONFIG_FILE))?;
+    let is_left = |folder: &Path| {
+        pads_left(folder, &config, &read_json(&folder.join("config.json")).unwrap_or_default(), &json)
+    };
+    if is_left(from) == is_left(to)
+        && Pretrained::read(to).is_ok_and(|copy| copy.json == json && copy.tokens == tokens)
+    {
         return Ok(());
     }
-    let mut config = read_json(&from.join(CONFIG_FILE))?.as_object().cloned().unwrap_or_default();
+    let mut config = config.as_object().cloned().unwrap_or_default();
+    if is_left(from) {
+        config.entry("padding_side").or_insert("left".into());
+    }
     for (name, text) in tokens.into_iter().filter(|(name, _)| name.ends_with("_token")) {
         config.entry(name).or_insert(text.into());
     }

@@ -27,7 +27,10 @@ pub const UNREAD_FILES: [&str; 7] = [
 pub const CONVERSION: &str =
     "load its tokenizer with AutoTokenizer, and call save_pretrained on the same folder";
 pub(super) const TEMPLATE_FILE: &str = "chat_template.jinja";
-pub(super) const TEMPLATES_FOLDER: &str = "additional_chat_templates/";
+/// Has the chat templates other than the usual one.
+pub const TEMPLATES_FOLDER: &str = "additional_chat_templates/";
+/// The template for conversations with tools.
+pub const TOOL_USE_FILE: &str = "additional_chat_templates/tool_use.jinja";
 
 /// Whether this is `tokenizer.json`, or a file that transformers reads with it.
 pub fn is_of_a_tokenizer(name: &str) -> bool {

@@ -16,11 +16,11 @@ use self::added_tokens::{Declared, entries, text_of};
 pub use self::classes::has_rules_of;
 use self::classes::{Class, with_mistrals_mended_pattern};
 pub use self::copy::copy_tokenizer;
+use self::files::TEMPLATE_FILE;
 pub use self::files::{
-    BPE_FILES, CONFIG_FILE, CONVERSION, UNREAD_FILES, from_bpe_files, is_of_a_tokenizer, is_older_vocabulary,
-    names_in,
+    BPE_FILES, CONFIG_FILE, CONVERSION, TEMPLATES_FOLDER, TOOL_USE_FILE, UNREAD_FILES, from_bpe_files,
+    is_of_a_tokenizer, is_older_vocabulary, names_in,
 };
-use self::files::{TEMPLATE_FILE, TEMPLATES_FOLDER};
 use crate::special_tokens::added_token;
 use crate::{DataError, TOKENIZER_FILE};
 
@@ -64,7 +64,7 @@ impl Pretrained {
         });
         // The last place that has a name counts, even if its token is null.
         let named = BTreeMap::from_iter(places);
-        let class = Class::of_folder(&config, &model, &json);
+        let class = class_at(&path, &config, &model, &json);
         let defaults = class.iter().flat_map(Class::default_tokens);
         let defaults = BTreeMap::from_iter(defaults.filter(|(name, _)| !named.contains_key(name)));
         let unknown = named.iter().chain(&defaults).find(|(name, _)| **name == "unk_token");
@@ -95,15 +95,39 @@ impl Pretrained {
             entry["template"].as_str()
         };
         let file = |name: &str| read_if_present(&path.with_file_name(name));
-        let (chat_template, tool_use_template) =
-            match (file(TEMPLATE_FILE)?, file(&format!("{TEMPLATES_FOLDER}tool_use.jinja"))?) {
-                (None, None) => {
-                    let default = listed("default").or(templates.as_str());
-                    (default.map(str::to_owned), listed("tool_use").map(str::to_owned))
-                }
-                files => files,
-            };
+        let (chat_template, tool_use_template) = match (file(TEMPLATE_FILE)?, file(TOOL_USE_FILE)?) {
+            (None, None) => {
+                let default = listed("default").or(templates.as_str());
+                (default.map(str::to_owned), listed("tool_use").map(str::to_owned))
+            }
+            files => files,
+        };
         Ok(Self { tokens: tokens.collect(), chat_template, tool_use_template, path, json })
+    }
+}
+
+/// The class that transformers takes for the tokenizer `json` at `path`, unless it takes that as it is.
+fn class_at<'a>(path: &Path, config: &'a Value, model: &'a Value, json: &[u8]) -> Option<Class<'a>> {
+    // transformers learns the name only through the model's configuration.
+    let name = model.get("model_type").map(|_| name_in_transformers(path)).unwrap_or_default();
+    Class::of_folder(config, model, json).filter(|it| !it.is_overruled_for(&name))
+}
+
+/// Whether the class of `folder` pads on the left by default, given its `tokenizer_config.json`, `config.json` and `tokenizer.json`.
+pub fn pads_left(folder: &Path, config: &Value, model: &Value, json: &[u8]) -> bool {
+    class_at(&folder.join(TOKENIZER_FILE), config, model, json).is_some_and(|class| class.pads_left())
+}
+
+/// What `from_pretrained` would be given for the folder of `file`. The cache of models has it in `OWNER/NAME/COMMIT`.
+fn name_in_transformers(file: &Path) -> String {
+    let folder = file.parent().unwrap_or(file).to_string_lossy();
+    match Vec::from_iter(folder.split('/'))[..] {
+        [.., owner, name, commit]
+            if commit.len() == 40 && commit.bytes().all(|it| it.is_ascii_hexdigit()) =>
+        {
+            format!("{owner}/{name}")
+        }
+        _ => folder.into_owned(),
     }
 }
 

@@ -19,9 +19,9 @@ use object_store::path::Path as Key;
 
 use super::bucket::Bucket;
 use super::cache::CacheEntry;
+use crate::DataError;
 use crate::manifest::{Array, MANIFEST_BYTES_MAX, MANIFEST_FILE, Manifest, check_tokenizer_size};
 use crate::token_file::{PAGE_BYTES, SUM_BYTES, first_bad_page};
-use crate::{DataError, Opener};
 
 /// After this a host gives up its part in the job, which then says why it waits and tries again later.
 const READ_RETRY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -60,12 +60,22 @@ impl S3Dataset {
         let (Some(bytes @ 1..), key) = size_of(MANIFEST_FILE)? else {
             return Err(DataError::NotPrepared(url.to_owned()));
         };
-        let [json] = bucket.read([(&key, 0..bytes.min(MANIFEST_BYTES_MAX))])?;
-        let data = Self::with_manifest(
-            url,
-            Manifest::parse(&json, &bucket.url(&key))?,
-            retry_timeout.max(READ_RETRY_TIMEOUT),
-        )?;
+        let read = |bytes: u64| {
+            let [json] = bucket.read([(&key, 0..bytes.min(MANIFEST_BYTES_MAX))])?;
+            Manifest::parse(&json, &bucket.url(&key))
+        };
+        let manifest = match read(bytes) {
+            // It may have been written again since it was listed.
+            Err(DataError::Damaged { .. }) => read(bucket.head(&key)?.map_or(bytes, |object| object.size)),
+            read => read,
+        };
+        let data = Self::with_manifest(url, manifest?, retry_timeout.max(READ_RETRY_TIMEOUT))?;
+        let json = data.manifest.to_json();
+        for name in [MANIFEST_FILE, &own_manifest_name(url)] {
+            if data.cached_small_file(name, blake3::hash(json.as_bytes())).is_none() {
+                data.cache_small_file(name, json.as_bytes());
+            }
+        }
         for (name, expected_bytes) in data.file_sizes() {
             let (bytes, key) = size_of(&name)?;
             let problem = match bytes {
@@ -78,35 +88,28 @@ impl S3Dataset {
         Ok(data)
     }
 
-    /// Like `open`, but does not ask the server if this machine has seen a data set with `digest`.
+    /// Like `open`, but needs no server if this machine has seen a data set with `digest`, and asks none if that was at `url`.
     pub fn open_expecting(url: &Path, digest: blake3::Hash) -> Result<Self, DataError> {
-        Self::open_cached(url, digest).unwrap_or_else(|| Self::open(url, READ_RETRY_TIMEOUT))
+        let Some(cached) = Self::open_cached(url, digest) else { return Self::open(url, READ_RETRY_TIMEOUT) };
+        if cached_manifest(&own_manifest_name(url), digest).is_some() {
+            return cached;
+        }
+        let found =
+            Self::open(url, Bucket::FIRST_CONTACT_TIMEOUT).ok().filter(|it| it.manifest.digest() == digest);
+        found.map_or(cached, Ok)
     }
 
     /// `None` if this machine has cached no data set with `digest`.
     pub fn open_cached(url: &Path, digest: blake3::Hash) -> Option<Result<Self, DataError>> {
-        let cached = Manifest::read(&super::cache::root().join(digest.to_string()), &Opener::default()).ok();
-        cached
-            .filter(|manifest| manifest.digest() == digest)
-            .map(|manifest| Self::with_manifest(url, manifest, READ_RETRY_TIMEOUT))
+        let cached =
+            [&own_manifest_name(url), MANIFEST_FILE].into_iter().find_map(|it| cached_manifest(it, digest));
+        cached.map(|manifest| Self::with_manifest(url, manifest, READ_RETRY_TIMEOUT))
     }
 
     fn with_manifest(url: &Path, manifest: Manifest, retry_timeout: Duration) -> Result<Self, DataError> {
         let (bucket, prefix) = Bucket::at(url, retry_timeout)?;
         let cache = CacheEntry::open(manifest.digest()).inspect_err(|error| warn_uncached(url, error)).ok();
-        let data = Self {
-            bucket,
-            prefix,
-            arrays: manifest.arrays(),
-            manifest,
-            cache,
-            cached_files: OnceLock::new(),
-        };
-        let json = data.manifest.to_json();
-        if data.cached_small_file(MANIFEST_FILE, blake3::hash(json.as_bytes())).is_none() {
-            data.cache_small_file(MANIFEST_FILE, json.as_bytes());
-        }
-        Ok(data)
+        Ok(Self { bucket, prefix, arrays: manifest.arrays(), manifest, cache, cached_files: OnceLock::new() })
     }
 
     pub fn manifest(&self) -> &Manifest {
@@ -277,6 +280,17 @@ impl S3Dataset {
         }
         Ok(())
     }
+}
+
+/// Data sets with one digest share their tokens in the cache, but may differ in what it leaves out, such as `pad_token`.
+fn own_manifest_name(url: &Path) -> String {
+    let url = crate::canonical_s3_url(url).unwrap_or_else(|| url.to_owned());
+    format!("{}.json", blake3::hash(url.as_os_str().as_encoded_bytes()))
+}
+
+fn cached_manifest(name: &str, digest: blake3::Hash) -> Option<Manifest> {
+    let path = super::cache::root().join(digest.to_string()).join(name);
+    Manifest::parse(&fs::read(&path).ok()?, &path).ok().filter(|manifest| manifest.digest() == digest)
 }
 
 /// Copies the data set into the cache, going on where any earlier process stopped, until it is whole or closed.

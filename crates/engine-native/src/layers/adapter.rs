@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use trimtab_model::{UnitGradient, preemption_point};
-use trimtab_numerics::{Left, Matrix, Products, Right, ViewMut, share, with_room};
+use trimtab_numerics::{Left, Matrix, Products, Right, ViewMut, share, update_twice, with_room};
 
 use super::linear::TILE_ROWS;
 use super::tile::Tile;
@@ -58,7 +58,9 @@ impl Model {
                     let wide = right.pack(products, piece.read(self, tile, rows).view());
                     products.multiply_add(narrow.transposed(), wide, sum.view_mut());
                 }
-                (0..rank).for_each(|row| sum.row_mut(row).iter_mut().for_each(|it| *it *= adapter.scale));
+                update_twice([sum.view_mut()], |[mut sum]| {
+                    (0..rank).for_each(|row| sum.row_mut(row).iter_mut().for_each(|it| *it *= adapter.scale));
+                });
                 if is_of_a {
                     gradient.add(vector, adapter.values.start + first, adapter.inputs, sum.view());
                 } else {

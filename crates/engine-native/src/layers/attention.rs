@@ -5,14 +5,14 @@
 
 use trimtab_model::UnitGradient;
 use trimtab_numerics::{
-    Left, Matrix, SavedMatrix, View, ViewMut, add_scaled, dispatch, scale, share, share_in_turns, with_room,
+    Left, Matrix, SavedMatrix, View, ViewMut, dispatch, scale, share, share_in_turns, with_room, write_twice,
 };
 
 use super::attention_head::SavedAttention;
 use super::heads::{Heads, Part};
 use super::tile::{Tile, by_columns};
 use super::token_sums::{Columns, LEAD_TILES, MatrixSum, VectorSum};
-use super::{SavedTile, latent, norm, qkv};
+use super::{SavedTile, latent, qkv};
 use crate::model::Model;
 use crate::weights::{LayerWeights, Projections};
 
@@ -61,7 +61,7 @@ impl Model {
         share(self.projection_macs(tokens), tiles, |(tile, inputs)| {
             with_room(|room: &mut TileRoom| {
                 let mut rows = room.rows.shaped(tile.height(), self.config.hidden);
-                dispatch!(self.path(), norm::forward(&weights.attention_norm, inputs, rows.view_mut()));
+                weights.attention_norm.forward(self, View::new(inputs, self.config.hidden), rows.view_mut());
                 let normed = room.left.pack(self.forward, rows.view());
                 match &weights.projections {
                     Projections::Qkv(it) => with_room(|room| it.forward(self, normed, tile, &heads, room)),
@@ -95,12 +95,8 @@ impl Model {
             by_columns(rows.view_mut(), self.config.result_width(), &|columns, block| {
                 self.forward.multiply(results, weights.out.forward.columns(columns), block);
             });
-            for (row, state) in hidden_td.chunks_exact_mut(self.config.hidden).enumerate() {
-                dispatch!(
-                    self.path(),
-                    add_scaled(state, self.config.residual_multiplier as f32, rows.row(row))
-                );
-            }
+            let hidden = ViewMut::new(hidden_td, self.config.hidden);
+            self.add_scaled(hidden, self.residual_factor, rows.view());
         });
         save(middle, hidden_td);
     }
@@ -172,12 +168,14 @@ impl Model {
             let mut rows = heads.read_all(self, Part::Result, tile, rows);
             of_out.inputs.pack(self, tile, rows.view());
             let mut scaled = other_rows.shaped(tile.height(), d_added.width());
-            let d_outputs = match self.config.residual_multiplier as f32 {
+            let d_outputs = match self.residual_factor {
                 1.0 => d_added,
                 factor => {
-                    for row in 0..tile.height() {
-                        dispatch!(self.path(), scale(d_added.row(row), factor, scaled.row_mut(row)));
-                    }
+                    write_twice([scaled.view_mut()], |[mut scaled]| {
+                        for row in 0..tile.height() {
+                            dispatch!(self.path(), scale(d_added.row(row), factor, scaled.row_mut(row)));
+                        }
+                    });
                     scaled.view()
                 }
             };

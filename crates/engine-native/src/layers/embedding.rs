@@ -1,7 +1,7 @@
 //! The token embedding. A token chunk adds to the gradient of only those rows that it uses.
 
 use trimtab_model::UnitGradient;
-use trimtab_numerics::{View, add_scaled, dispatch};
+use trimtab_numerics::{View, ViewMut, add_scaled, dispatch, write_twice};
 
 use crate::model::Model;
 use crate::weights::StageWeights;
@@ -11,11 +11,13 @@ impl Model {
     pub fn embed(&self, weights: &StageWeights, tokens_t: &[u32]) -> Vec<f32> {
         let (hidden, factor) = (self.config.hidden, self.config.embedding_multiplier as f32);
         let mut hidden_td = vec![0.0; tokens_t.len() * hidden];
-        for (&token, row) in tokens_t.iter().zip(hidden_td.chunks_exact_mut(hidden)) {
-            assert!((token as usize) < self.vocab);
-            weights.unarranged.parameters.read(token as usize * hidden, row);
-            row.iter_mut().for_each(|it| *it *= factor);
-        }
+        write_twice([ViewMut::one_row(&mut hidden_td)], |[mut rows]| {
+            for (&token, row) in tokens_t.iter().zip(rows.row_mut(0).chunks_exact_mut(hidden)) {
+                assert!((token as usize) < self.vocab);
+                weights.unarranged.parameters.read(token as usize * hidden, row);
+                row.iter_mut().for_each(|it| *it *= factor);
+            }
+        });
         hidden_td
     }
 
@@ -31,11 +33,14 @@ impl Model {
         let (token_of, d_row_of) = (|key: &u64| key >> 32, |key: u64| d_hidden_td.row(key as u32 as usize));
         let mut sum = vec![0.0; hidden];
         for uses in uses.chunk_by(|a, b| token_of(a) == token_of(b)) {
-            sum.copy_from_slice(d_row_of(uses[0]));
-            for &key in &uses[1..] {
-                dispatch!(self.path(), add_scaled(&mut sum, 1.0, d_row_of(key)));
-            }
-            sum.iter_mut().for_each(|it| *it *= self.config.embedding_multiplier as f32);
+            write_twice([ViewMut::one_row(&mut sum)], |[mut sum]| {
+                let sum = sum.row_mut(0);
+                sum.copy_from_slice(d_row_of(uses[0]));
+                for &key in &uses[1..] {
+                    dispatch!(self.path(), add_scaled(sum, 1.0, d_row_of(key)));
+                }
+                sum.iter_mut().for_each(|it| *it *= self.config.embedding_multiplier as f32);
+            });
             let offset = self.layout.embedding + token_of(&uses[0]) as usize * hidden;
             gradient.add(0, offset, hidden, View::new(&sum, hidden));
         }

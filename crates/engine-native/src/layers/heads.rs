@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use parking_lot::RwLock;
-use trimtab_numerics::{Matrix, SavedMatrix, View, ViewMut, tiles};
+use trimtab_numerics::{Checksum, Matrix, SavedMatrix, View, ViewMut, tiles};
 
 use super::linear::TILE_ROWS;
 use super::tile::Tile;
@@ -38,6 +38,10 @@ pub(super) struct Heads(Vec<[RwLock<SavedMatrix>; 4]>);
 impl Heads {
     pub fn reshape(&mut self, model: &Model, tokens: usize) {
         self.0.resize_with(model.tiles_of(tokens).count(), Default::default);
+    }
+
+    pub fn add_to(&self, checksum: &mut Checksum) {
+        self.0.iter().flatten().for_each(|part| part.read().add_to(checksum));
     }
 
     /// The matrix that holds some positions of one tile, the rows that it has for each head, and the first position's.

@@ -6,13 +6,12 @@
 //! Invariant: the heads get whole keys and values, so attention itself is the same for every family.
 
 use trimtab_model::preemption_point;
-use trimtab_numerics::{Left, LeftView, Matrix, View, ViewMut, add_scaled, dispatch, with_room};
+use trimtab_numerics::{Left, LeftView, Matrix, View, ViewMut, with_room};
 
 use super::attention::ProjectionsBackward;
 use super::heads::{Heads, Part};
 use super::tile::{Tile, copy};
 use super::token_sums::{Columns, MatrixSum, VectorSum};
-use super::{norm, rope};
 use crate::model::Model;
 use crate::weights::{Bottleneck, LatentWeights, Norm};
 
@@ -63,7 +62,7 @@ impl LatentWeights {
         let (height, unturned) = (tile.height(), config.rotary_range().start);
         let mut queries = room.outputs.shaped(height, config.qkv_widths()[0]);
         self.queries.forward(model, inputs, queries.view_mut(), of_queries);
-        dispatch!(model.path(), rope::turn(&model.rope, tile.positions.start, queries.view_mut(), 1.0));
+        model.turn(tile.positions.start, queries.view_mut(), 1.0);
         heads.write(model, Part::Query, 0, tile, queries.view());
 
         let per_head = unturned + config.value_head_dim();
@@ -75,7 +74,7 @@ impl LatentWeights {
             raw.columns(raw.width() - config.rotary_dim()..raw.width()),
             key.columns_mut(config.rotary_range()),
         );
-        dispatch!(model.path(), rope::turn(&model.rope, tile.positions.start, key.view_mut(), 1.0));
+        model.turn(tile.positions.start, key.view_mut(), 1.0);
         for head in 0..config.heads {
             let of_head = expanded.columns(head * per_head..(head + 1) * per_head);
             copy(of_head.columns(0..unturned), key.columns_mut(0..unturned));
@@ -143,10 +142,8 @@ impl LatentWeights {
             let mut of_head = d_expanded.columns_mut(head * per_head..(head + 1) * per_head);
             let d_key = d_heads.read(model, Part::Key, head..head + 1, tile, &mut room.head);
             copy(d_key.columns(0..unturned), of_head.columns_mut(0..unturned));
-            for row in 0..height {
-                let d_shared = &mut d_raw.row_mut(row)[raw_width - config.rotary_dim()..];
-                dispatch!(model.path(), add_scaled(d_shared, 1.0, &d_key.row(row)[unturned..]));
-            }
+            let d_shared = d_raw.columns_mut(raw_width - config.rotary_dim()..raw_width);
+            model.add_scaled(d_shared, 1.0, d_key.columns(config.rotary_range()));
             let d_value = d_heads.read(model, Part::Value, head..head + 1, tile, &mut room.head);
             copy(d_value.view(), of_head.columns_mut(unturned..per_head));
         }
@@ -172,17 +169,12 @@ impl Bottleneck {
         model: &Model,
         norm: &Norm,
         inputs: LeftView,
-        mut latent: ViewMut,
+        latent: ViewMut,
         room: &'a mut Matrix,
     ) -> ViewMut<'a> {
         let (mut raw, rank) = (room.shaped(latent.height(), self.offsets.first_width), latent.width());
         model.forward.multiply(inputs, self.first.forward.all(), raw.view_mut());
-        for row in 0..raw.height() {
-            dispatch!(
-                model.path(),
-                norm::forward(norm, &raw.row(row)[..rank], latent.rows_mut(row..row + 1))
-            );
-        }
+        norm.forward(model, raw.columns(0..rank), latent);
         raw
     }
 

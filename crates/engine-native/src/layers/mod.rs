@@ -29,11 +29,12 @@ use router::RouterBackward;
 use token_sums::{LEAD_TILES, VectorSum};
 use trimtab_model::{MoeGradient, PassOptions, UnitGradient};
 use trimtab_numerics::{
-    MACS_PER_VALUE, Matrix, SavedMatrix, View, ViewMut, add_scaled, dispatch, share, share_in_turns,
-    with_chunk_room, with_room,
+    Checksum, MACS_PER_VALUE, Matrix, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, share,
+    share_in_turns, update_rows_twice, with_chunk_room, with_room,
 };
 
 use crate::model::Model;
+use crate::waiting::Checksummed;
 use crate::weights::{ExpertWeights, LayerWeights, Norm};
 
 /// One thread's working memory for the engine's calls.
@@ -85,6 +86,20 @@ struct SavedTile {
     middle: SavedMatrix,
 }
 
+impl Checksummed for SavedLayer {
+    fn add_to(&self, checksum: &mut Checksum) {
+        match self {
+            Self::Nothing => {}
+            Self::Input(inputs) => inputs.iter().for_each(|it| checksum.add(it)),
+            Self::Activations(Activations { tiles, attention, d_shared_td }) => {
+                tiles.iter().flat_map(|it| [&it.input, &it.middle]).for_each(|it| it.add_to(checksum));
+                attention.add_to(checksum);
+                d_shared_td.iter().for_each(|it| checksum.add(it));
+            }
+        }
+    }
+}
+
 impl Model {
     /// Adds attention and the shared experts or the MLP to `hidden_td`, and writes the input of the router and the experts.
     pub fn layer_forward(
@@ -110,7 +125,7 @@ impl Model {
                 }
                 self.add_attention(weights, &attention.heads, tile, hidden_td, keeps.then_some(saved));
                 let normed = ViewMut::new(normed_td, self.config.hidden);
-                dispatch!(self.path(), norm::forward(&weights.expert_norm, hidden_td, normed));
+                weights.expert_norm.forward(self, View::new(hidden_td, self.config.hidden), normed);
                 if let Some(shared) = weights.shared.as_ref().filter(|_| adds_shared) {
                     self.add_shared_to_tile(shared, normed_td, hidden_td);
                 }
@@ -125,23 +140,19 @@ impl Model {
     }
 
     /// What [`Self::layer_forward`] leaves out unless it `adds_shared`.
-    pub fn add_shared(&self, shared: &ExpertWeights, normed_td: &mut [f32], hidden_td: &mut [f32]) {
+    pub fn add_shared(&self, shared: &ExpertWeights, normed_td: &[f32], hidden_td: &mut [f32]) {
         let macs = self.projection_macs(hidden_td.len() / self.config.hidden);
-        share(
-            macs,
-            self.by_tile(hidden_td).zip(self.by_tile(normed_td)),
-            |((_, hidden_td), (_, normed_td))| {
-                self.add_shared_to_tile(shared, normed_td, hidden_td);
-            },
-        );
+        share(macs, self.by_tile(hidden_td), |(tile, hidden_td)| {
+            let normed_td = &normed_td[self.tokens_of(&tile).start * self.config.hidden..][..hidden_td.len()];
+            self.add_shared_to_tile(shared, normed_td, hidden_td);
+        });
     }
 
     fn add_shared_to_tile(&self, shared: &ExpertWeights, normed_td: &[f32], hidden_td: &mut [f32]) {
         with_room(|TileRoom([outputs, _])| {
-            let (outputs_td, factor) =
-                (outputs.flat(hidden_td.len()), self.config.residual_multiplier as f32);
+            let (outputs_td, factor) = (outputs.flat(hidden_td.len()), self.residual_factor);
             self.expert_forward(shared, normed_td, outputs_td, None);
-            dispatch!(self.path(), add_scaled(hidden_td, factor, outputs_td));
+            self.add_scaled_hidden(hidden_td, factor, outputs_td);
         });
     }
 
@@ -250,10 +261,7 @@ impl Model {
                     None => d_normed_td.fill(0.0),
                 }
                 if let Some(d_shared_td) = d_shared_td {
-                    dispatch!(
-                        self.path(),
-                        add_scaled(d_normed_td, 1.0, &d_shared_td[tokens.start * hidden..][..values])
-                    );
+                    self.add_scaled_hidden(d_normed_td, 1.0, &d_shared_td[tokens.start * hidden..][..values]);
                 }
                 saved.middle.read(self.path(), 0, ViewMut::new(middle_td, hidden));
                 let rows = [middle_td, d_normed_td].map(|it| View::new(it, hidden));
@@ -305,7 +313,7 @@ impl Model {
         share(values * MACS_PER_VALUE, by_tile, |((_, d_rows), (_, d_hidden))| {
             d_rows.copy_from_slice(d_hidden)
         });
-        let gates_t = &mut vec![self.config.residual_multiplier as f32; values / self.config.hidden];
+        let gates_t = &mut vec![self.residual_factor; values / self.config.hidden];
         let place = ExpertPlace {
             gradients: std::slice::from_ref(gradient),
             unit_rows: None,
@@ -325,7 +333,7 @@ impl Model {
     ) -> View<'a> {
         let hidden_td = room.flat(normed.height() * self.config.hidden);
         saved.read(self.path(), 0, ViewMut::new(hidden_td, self.config.hidden));
-        dispatch!(self.path(), norm::forward(norm, hidden_td, normed));
+        norm.forward(self, View::new(hidden_td, self.config.hidden), normed);
         View::new(hidden_td, self.config.hidden)
     }
 
@@ -335,9 +343,27 @@ impl Model {
         share(
             sums_td.len() * MACS_PER_VALUE,
             sums_td.chunks_mut(tile).zip(values_td.chunks(tile)),
-            |(sums, values)| {
-                dispatch!(self.path(), add_scaled(sums, 1.0, values));
-            },
+            |(sums, values)| self.add_scaled_hidden(sums, 1.0, values),
         );
+    }
+
+    /// `sums += factor * rows`, fused.
+    fn add_scaled(&self, sums: ViewMut, factor: f32, rows: View) {
+        update_rows_twice([sums], |at, [sums]| {
+            dispatch!(self.path(), add_scaled_rows(sums, factor, rows.rows(at)))
+        });
+    }
+
+    /// The same for rows of the hidden size, without gaps.
+    fn add_scaled_hidden(&self, sums_td: &mut [f32], factor: f32, rows_td: &[f32]) {
+        let hidden = self.config.hidden;
+        self.add_scaled(ViewMut::new(sums_td, hidden), factor, View::new(rows_td, hidden));
+    }
+}
+
+#[inline(always)]
+fn add_scaled_rows<V: Vector>(mut sums: ViewMut, factor: f32, rows: View) {
+    for row in 0..sums.height() {
+        add_scaled::<V>(sums.row_mut(row), factor, rows.row(row));
     }
 }

@@ -1,6 +1,8 @@
 //! RMSNorm. The backward pass recomputes the scale from the input.
 
-use trimtab_numerics::{Vector, View, ViewMut, dispatch, dot, for_lanes};
+use trimtab_numerics::{
+    Checksum, Vector, View, ViewMut, dispatch, dot, for_lanes, update_rows_twice, update_twice, write_twice,
+};
 
 use super::tile::Tile;
 use super::token_sums::{Terms, VectorSum};
@@ -15,34 +17,45 @@ fn inverse_rms<V: Vector>(row: &[f32], eps: f32) -> f32 {
 }
 
 #[inline(always)]
-pub fn forward<V: Vector>(Norm { weight, eps }: &Norm, inputs: &[f32], mut outputs: ViewMut) {
-    let weight = &weight[..];
-    for (row, input) in inputs.chunks_exact(weight.len()).enumerate() {
-        let (scale, output) =
-            (V::splat(inverse_rms::<V>(input, *eps)), &mut outputs.row_mut(row)[..weight.len()]);
-        for_lanes!(weight.len(), |at| {
-            (V::read(input, at) * scale * V::read(weight, at)).write(output, at);
-        });
+fn forward<V: Vector>(Norm { weight, eps }: &Norm, inputs: View, mut outputs: ViewMut) {
+    let (weight, width) = (&weight[..], weight.len());
+    for row in 0..inputs.height() {
+        for first in (0..inputs.width()).step_by(width) {
+            let (input, output) =
+                (&inputs.row(row)[first..][..width], &mut outputs.row_mut(row)[first..][..width]);
+            let scale = V::splat(inverse_rms::<V>(input, *eps));
+            for_lanes!(width, |at| {
+                (V::read(input, at) * scale * V::read(weight, at)).write(output, at);
+            });
+        }
     }
 }
 
-/// Adds to both `d_inputs` and `d_weight`.
-#[inline(always)]
-pub fn backward<V: Vector>(
-    norm: &Norm,
-    inputs: &[f32],
-    d_outputs: View,
-    d_inputs: &mut [f32],
-    d_weight: &mut [f32],
-) {
-    let (inputs, d_inputs) =
-        (View::new(inputs, norm.weight.len()), ViewMut::new(d_inputs, norm.weight.len()));
-    let scales = add_input_gradient::<V>(norm, inputs, d_outputs, d_inputs);
-    add_weight_gradient::<V>(inputs, &scales, d_outputs, d_weight);
-}
-
 impl Norm {
-    /// The same for one of a token chunk's tiles. A row may hold several heads, which are normed one by one.
+    /// A row may hold several heads, which are normed one by one.
+    pub(super) fn forward(&self, model: &Model, inputs: View, outputs: ViewMut) {
+        write_twice([outputs], |[outputs]| dispatch!(model.path(), forward(self, inputs, outputs)));
+    }
+
+    /// Writes `d_inputs`, and adds to `d_weight`.
+    pub(super) fn backward(
+        &self,
+        model: &Model,
+        [inputs, d_outputs]: [View; 2],
+        d_inputs: &mut [f32],
+        d_weight: ViewMut,
+    ) {
+        update_twice([d_weight], |[mut d_weight]| {
+            d_inputs.fill(0.0);
+            let mut d_inputs = ViewMut::new(d_inputs, inputs.width());
+            let scales =
+                dispatch!(model.path(), add_input_gradient(self, inputs, d_outputs, d_inputs.view_mut()));
+            dispatch!(model.path(), add_weight_gradient(inputs, &scales, d_outputs, d_weight.row_mut(0)));
+            Checksum::of_rows(d_inputs.view())
+        });
+    }
+
+    /// Adds to both gradients, for one of a token chunk's tiles.
     pub(super) fn tile_backward(
         &self,
         model: &Model,
@@ -51,7 +64,14 @@ impl Norm {
         d_inputs: ViewMut,
         d_weight: &VectorSum,
     ) {
-        let scales = dispatch!(model.path(), add_input_gradient(self, inputs, d_outputs, d_inputs));
+        let mut scales = Vec::new();
+        update_rows_twice([d_inputs], |rows, [d_inputs]| {
+            let first = rows.start * (inputs.width() / self.weight.len());
+            let (inputs, d_outputs) = (inputs.rows(rows.clone()), d_outputs.rows(rows));
+            scales.truncate(first);
+            scales.extend(dispatch!(model.path(), add_input_gradient(self, inputs, d_outputs, d_inputs)));
+            Checksum::of_rows(View::one_row(&scales[first..]))
+        });
         d_weight.add(model, tile, Terms { d_outputs, normed: Some((inputs, &scales)) });
     }
 }

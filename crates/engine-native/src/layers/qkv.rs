@@ -2,13 +2,12 @@
 
 use std::array::from_fn;
 
-use trimtab_numerics::{Left, LeftView, Matrix, ViewMut, add_scaled, dispatch, with_room};
+use trimtab_numerics::{Left, LeftView, Matrix, ViewMut, add_scaled, dispatch, update_rows_twice, with_room};
 
 use super::attention::ProjectionsBackward;
 use super::heads::{Heads, Part};
 use super::tile::{Tile, by_columns};
 use super::token_sums::{Columns, MatrixSum, Terms, VectorSum};
-use super::{norm, rope};
 use crate::model::Model;
 use crate::weights::QkvWeights;
 
@@ -43,15 +42,12 @@ impl QkvWeights {
             if let Some(norm) = &self.norms[index] {
                 let mut raw = room.raw.shaped(tile.height(), width);
                 self.project(model, index, inputs, raw.view_mut());
-                for row in 0..tile.height() {
-                    let normed = ViewMut::new(rows.row_mut(row), norm.weight.len());
-                    dispatch!(model.path(), norm::forward(norm, raw.row(row), normed));
-                }
+                norm.forward(model, raw.view(), rows.view_mut());
             } else {
                 self.project(model, index, inputs, rows.view_mut());
             }
             if part != Part::Value {
-                dispatch!(model.path(), rope::turn(&model.rope, tile.positions.start, rows.view_mut(), 1.0));
+                model.turn(tile.positions.start, rows.view_mut(), 1.0);
             }
             heads.write(model, part, 0, tile, rows.view());
         }
@@ -63,9 +59,11 @@ impl QkvWeights {
             model.forward.multiply(inputs, self.linears[index].forward.columns(columns), block);
         });
         if let Some(bias) = &self.biases[index] {
-            for row in 0..outputs.height() {
-                dispatch!(model.path(), add_scaled(outputs.row_mut(row), 1.0, bias));
-            }
+            update_rows_twice([outputs], |_, [mut outputs]| {
+                for row in 0..outputs.height() {
+                    dispatch!(model.path(), add_scaled(outputs.row_mut(row), 1.0, bias));
+                }
+            });
         }
     }
 

@@ -4,7 +4,9 @@
 use std::ops::Range;
 
 use trimtab_model::{ModelConfig, RopeScaling};
-use trimtab_numerics::{Vector, ViewMut, for_lanes, math};
+use trimtab_numerics::{Vector, ViewMut, dispatch, for_lanes, math, update_rows_twice};
+
+use crate::model::Model;
 
 pub(crate) struct Rope {
     head_dim: usize,
@@ -42,10 +44,18 @@ impl Rope {
     }
 }
 
-/// Turns every head of `rows`, which start at position `first`. A `direction` of -1 turns them back, which
-/// is the backward pass.
+impl Model {
+    /// Turns every head of `rows`, which start at position `first`. A `direction` of -1 turns them back, which
+    /// is the backward pass.
+    pub(super) fn turn(&self, first: usize, rows: ViewMut, direction: f32) {
+        update_rows_twice([rows], |at, [rows]| {
+            dispatch!(self.path(), turn(&self.rope, first + at.start, rows, direction))
+        });
+    }
+}
+
 #[inline(always)]
-pub fn turn<V: Vector>(rope: &Rope, first: usize, rows: ViewMut, direction: f32) {
+fn turn<V: Vector>(rope: &Rope, first: usize, rows: ViewMut, direction: f32) {
     if rope.interleaved {
         turn_neighbours::<V>(rope, first, rows, direction);
     } else {

@@ -9,7 +9,7 @@ use parking_lot::{Mutex, RwLock};
 use trimtab_model::{UnitGradient, preemption_point};
 use trimtab_numerics::{
     Matrix, Products, Right, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, share, tiles,
-    with_room,
+    update_twice, with_room,
 };
 
 use super::linear::{Place, TILE_ROWS};
@@ -221,7 +221,7 @@ impl VectorSum {
     pub fn add(&self, model: &Model, tile: &Tile, terms: Terms) {
         let (tokens, mut sum) = (model.tokens_of(tile), self.0.lock());
         if sum.tokens == tokens.start {
-            dispatch!(model.path(), add_terms(terms, &mut sum));
+            sum.add(model, terms);
         } else {
             drop(sum);
             let flat = |rows: View| Vec::from_iter((0..rows.height()).map(|row| rows.row(row))).concat();
@@ -235,7 +235,7 @@ impl VectorSum {
             let normed =
                 (!inputs.is_empty()).then(|| (View::new(&inputs, inputs.len() / height), &scales[..]));
             let terms = Terms { d_outputs: View::new(&d_outputs, d_outputs.len() / height), normed };
-            dispatch!(model.path(), add_terms(terms, sum));
+            sum.add(model, terms);
         }
     }
 
@@ -247,13 +247,21 @@ impl VectorSum {
     }
 }
 
+impl PartialSum {
+    fn add(&mut self, model: &Model, terms: Terms) {
+        self.tokens += terms.d_outputs.height();
+        update_twice([ViewMut::one_row(&mut self.values)], |[mut sum]| {
+            dispatch!(model.path(), add_terms(terms, sum.row_mut(0)));
+        });
+    }
+}
+
 #[inline(always)]
-fn add_terms<V: Vector>(Terms { d_outputs, normed }: Terms, sum: &mut PartialSum) {
-    sum.tokens += d_outputs.height();
+fn add_terms<V: Vector>(Terms { d_outputs, normed }: Terms, sum: &mut [f32]) {
     if let Some((inputs, scales)) = normed {
-        return norm::add_weight_gradient::<V>(inputs, scales, d_outputs, &mut sum.values);
+        return norm::add_weight_gradient::<V>(inputs, scales, d_outputs, sum);
     }
     for row in 0..d_outputs.height() {
-        add_scaled::<V>(&mut sum.values, 1.0, d_outputs.row(row));
+        add_scaled::<V>(sum, 1.0, d_outputs.row(row));
     }
 }

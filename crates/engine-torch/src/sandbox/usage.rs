@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const BURST_CPU_SECONDS: f64 = 60.0;
 const OVERUSE_COUNTED_MAX: f64 = 8.0;
 /// About what the kernel needs for an empty file in memory.
 const INODE_BYTES: u64 = 1024;
+/// Reading the mappings of a process with PyTorch takes about a millisecond, so they are read only this often.
+const MAPPINGS_READ_EVERY: Duration = Duration::from_millis(500);
 
 /// What all the processes of one sandbox may use together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +35,14 @@ impl Limits {
     /// Processes and threads. The engine has a sleeping thread for each token chunk in flight.
     pub(crate) fn tasks_max(&self) -> usize {
         1024 + 128 * self.cores
+    }
+
+    fn admit_memory(&self, used_bytes: u64) -> Result<(), String> {
+        if used_bytes <= self.memory_bytes {
+            return Ok(());
+        }
+        let (used, limit) = (ByteSize(used_bytes), ByteSize(self.memory_bytes));
+        Err(format!("passed its memory limit: it used {used}, and may use {limit}"))
     }
 
     fn processes_max(&self) -> usize {
@@ -50,6 +61,7 @@ pub(crate) struct Meter {
     /// The processor time of each process at the last poll, without its children's.
     own_seconds: BTreeMap<u32, f64>,
     excess_cpu_seconds: f64,
+    since_mappings: Duration,
 }
 
 impl Meter {
@@ -76,9 +88,20 @@ impl Meter {
             // If processes end during one reading, their shares pass to those that it has yet to read, and count twice.
             let readings = (0..2).map(|_| total(Measured::proportional_bytes));
             let used_bytes = readings.take_while(|&bytes| bytes > limits.memory_bytes).nth(1).unwrap_or(0);
-            if used_bytes > limits.memory_bytes {
-                let (used, limit) = (ByteSize(used_bytes), ByteSize(limits.memory_bytes));
-                return Err(format!("passed its memory limit: it used {used}, and may use {limit}"));
+            limits.admit_memory(used_bytes)?;
+        }
+        self.since_mappings += elapsed;
+        if self.since_mappings >= MAPPINGS_READ_EVERY {
+            self.since_mappings = Duration::ZERO;
+            let shared_bytes = shared_bytes(&processes);
+            if shared_bytes > 0
+                && total(|process| process.resident_bytes) + shared_bytes > limits.memory_bytes
+            {
+                let reading = || {
+                    shared_bytes
+                        + total(|it| it.proportional_bytes().saturating_sub(it.share_of_shared_bytes()))
+                };
+                limits.admit_memory(reading().min(reading()))?;
             }
         }
         let used = self.cpu_seconds_used(&processes, elapsed);
@@ -181,6 +204,59 @@ impl Measured {
         // A process can forbid the second reading, and one that has just ended has neither.
         page_tables.map_or(0, |bytes| shares.map_or(self.resident_bytes, |shares| bytes + shares))
     }
+
+    /// The part of `proportional_bytes` that `shared_bytes` counts too.
+    fn share_of_shared_bytes(&self) -> u64 {
+        let text = read_lossy(&format!("{}/smaps", self.folder)).unwrap_or_default();
+        let (mut lines, mut kib) = (text.lines(), 0);
+        while lines.any(|line| SharedMapping::parse(line).is_some()) {
+            let share = lines.find_map(|line| line.strip_prefix("Pss:"));
+            kib += share.and_then(|it| it.split_whitespace().next()?.parse::<u64>().ok()).unwrap_or(0);
+        }
+        kib * 1024
+    }
+}
+
+/// A mapping of shared memory that has no file. Its pages stay when they are dropped from every page table.
+struct SharedMapping {
+    addresses: Range<u64>,
+    offset_bytes: u64,
+    inode: u64,
+}
+
+impl SharedMapping {
+    /// Takes a line of `maps`.
+    fn parse(line: &str) -> Option<Self> {
+        if !line.ends_with(" /dev/zero (deleted)") && !line.contains(" [anon_shmem:") {
+            return None;
+        }
+        let (mut words, hex) = (line.split_whitespace(), |word| u64::from_str_radix(word, 16).ok());
+        let (start, end) = words.next()?.split_once('-')?;
+        let (offset_bytes, inode) = (hex(words.nth(1)?)?, words.nth(1)?.parse().ok()?);
+        Some(Self { addresses: hex(start)?..hex(end)?, offset_bytes, inode })
+    }
+}
+
+/// What the processes' shared mappings hold. Only root is told how much of one is in use, so for other hosts all of it counts.
+fn shared_bytes(processes: &[Measured]) -> u64 {
+    let mut by_inode = BTreeMap::new();
+    for process in processes {
+        let maps = read_lossy(&format!("{}/maps", process.folder)).unwrap_or_default();
+        for SharedMapping { addresses: Range { start, end }, offset_bytes, inode } in
+            maps.lines().filter_map(SharedMapping::parse)
+        {
+            let bytes = match fs::metadata(format!("/proc/{}/map_files/{start:x}-{end:x}", process.pid)) {
+                Ok(file) => 512 * file.blocks(),
+                Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
+                    offset_bytes + end - start
+                }
+                Err(_) => 0,
+            };
+            let most: &mut u64 = by_inode.entry(inode).or_default();
+            *most = bytes.max(*most);
+        }
+    }
+    by_inode.values().sum()
 }
 
 /// What the sandboxes' own file systems hold.

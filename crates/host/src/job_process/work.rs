@@ -36,7 +36,7 @@ pub(crate) struct Host {
     pub config: JobConfig,
     pub files: FileClient,
     pub disk_meter: Meter,
-    /// The writes to each host that keeps the latest generation's copies without training.
+    /// The writes and listings that saves wait for, on each host that keeps the latest generation's copies without training.
     pub outside_meters: Mutex<BTreeMap<HostId, Meter>>,
     pub engines: Engines,
     pub mesh_listener: MeshListener,

@@ -84,6 +84,13 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     }
 }
 
+/// [`Footprint::memory`] without its reserve for the drop records of collapsed routers. Earlier releases admitted jobs with this much.
+pub fn memory_without_reserve(job: &Job, hosts: usize) -> MemoryNeed {
+    let mut memory = MemoryModel::new(job);
+    memory.may_collapse = false;
+    least_memory(&memory, hosts.max(1))
+}
+
 /// The memory of the leanest plan among those that keep the load promise.
 fn least_memory(memory: &MemoryModel, hosts: usize) -> MemoryNeed {
     let MemoryModel { job, model, layout, .. } = memory;

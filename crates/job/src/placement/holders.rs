@@ -9,11 +9,20 @@
 
 use std::ops::Range;
 
-use super::{Chunks, Pipeline, Placement, Speeds};
+use trimtab_model::ModelDescription;
+
+use super::candidates::PLANNED_LOAD_MAX;
+use super::{Chunks, KeptShares, LOAD_MAX, Pipeline, Placement, Speeds};
 
 pub(super) const DENSE_HOLDERS_MIN: usize = 3;
 /// New cuts send all weights once more, so they must promise a group at least this part of its time.
 const RECUT_GAIN_MIN: f64 = 0.04;
+/// For the same reason, drops may put a host above its planned load by this factor before the cuts follow them.
+const RECUT_OVERLOAD_MIN: f64 = 1.02;
+/// The new cuts aim at this part of the planned load, since drops often go on as they have begun.
+const RECUT_LOAD_SHARE: f64 = 0.96;
+/// The planned load of steps that make up for earlier ones.
+const MAKING_UP_LOAD: f64 = 1.1;
 
 /// A host's group, and its position there.
 #[derive(Clone, Copy, Default)]
@@ -38,6 +47,8 @@ pub struct Holders {
     pub coordinates: Vec<Coordinates>,
     /// They tile the layers in order. A job without pipelines has one.
     pub spans: Vec<Span>,
+    /// The cuts follow these only in [`Self::recut`].
+    pub kept: KeptShares,
     groups: Vec<Group>,
     experts: usize,
     head_stage: usize,
@@ -46,6 +57,8 @@ pub struct Holders {
 struct Group {
     ranks: Vec<u32>,
     pipeline: Pipeline,
+    /// The [`Pipeline::busiest_load`] of the cuts that it would have without drops.
+    load_without_drops: f64,
     /// For each expert of each layer, its holder's `ep_rank`, which is its index among that layer's hosts.
     ep_ranks: Vec<u32>,
 }
@@ -53,6 +66,15 @@ struct Group {
 impl Holders {
     /// Every host derives the same holders from the same placement and speeds.
     pub fn new(placement: &Placement, chunks: &Chunks, speeds: &Speeds) -> Self {
+        Self::with(placement, chunks, speeds, KeptShares::new(chunks.description().moe_layers()))
+    }
+
+    /// The holders whose cuts follow these speeds, and what the layers have kept.
+    pub fn recut(&self, placement: &Placement, chunks: &Chunks, speeds: &Speeds) -> Self {
+        Self::with(placement, chunks, speeds, self.kept.clone())
+    }
+
+    fn with(placement: &Placement, chunks: &Chunks, speeds: &Speeds, kept: KeptShares) -> Self {
         let (groups, model) = (&placement.parallelism.groups, chunks.description());
         let mut coordinates = vec![Coordinates::default(); placement.hosts.len()];
         for (group, ranks) in groups.iter().enumerate() {
@@ -67,34 +89,41 @@ impl Holders {
             .take(model.moe_layers() * model.experts);
         let owners: Vec<Coordinates> = owners.map(|&owner| coordinates[owner as usize]).collect();
         let of_group = |(group, ranks): (usize, &Vec<u32>)| {
-            let pipeline = Pipeline::within(
-                model,
-                &speeds.of_each(ranks),
-                placement.parallelism.pipeline_stages,
-                placement.parallelism.stage_load_max,
-            );
+            let fastest = fastest_pipeline(placement, model, ranks, speeds);
+            let load_without_drops = fastest.busiest_load();
+            let (pipeline, _) = level_enough(fastest, placement, model, ranks, &kept);
             let layers = owners.chunks(model.experts).enumerate();
             let ep_ranks =
                 layers.flat_map(|(layer, owners)| spread(owners, group, &pipeline, layer)).collect();
-            Group { ranks: ranks.clone(), pipeline, ep_ranks }
+            Group { ranks: ranks.clone(), pipeline, load_without_drops, ep_ranks }
         };
         let groups: Vec<Group> = groups.iter().enumerate().map(of_group).collect();
         let spans = spans(&groups, model.stages.len());
-        Self { coordinates, spans, groups, experts: model.experts, head_stage: model.head_stage }
+        Self { coordinates, spans, kept, groups, experts: model.experts, head_stage: model.head_stage }
     }
 
-    /// Whether cuts that follow these speeds would pay for moving the weights.
+    /// Takes in the share of its assignments that each layer has kept in a step under these cuts.
+    pub fn note_kept(&mut self, by_layer: Vec<f64>) {
+        let newest = KeptShares::of_one_step(by_layer);
+        let overload = |it: &Group| it.pipeline.load_with(&newest) - LOAD_MAX.max(it.load_without_drops);
+        let overload = self.groups.iter().map(overload).fold(f64::MIN, f64::max);
+        self.kept.observe(newest, overload);
+    }
+
+    /// Whether cuts that follow these speeds would pay for moving the weights, or the load promise needs others.
     pub fn is_outdated(&self, placement: &Placement, chunks: &Chunks, speeds: &Speeds) -> bool {
-        let (model, stages) = (chunks.description(), placement.parallelism.pipeline_stages);
+        let model = chunks.description();
         let would_gain = |group: &Group| {
+            let fastest = fastest_pipeline(placement, model, &group.ranks, speeds);
+            let (best, load_max) = level_enough(fastest, placement, model, &group.ranks, &self.kept);
             let speeds = speeds.of_each(&group.ranks);
             let time = |pipeline: &Pipeline| {
                 pipeline.work(model).iter().zip(&speeds).map(|(work, speed)| work / speed).fold(0.0, f64::max)
             };
-            time(&Pipeline::within(model, &speeds, stages, placement.parallelism.stage_load_max))
-                < (1.0 - RECUT_GAIN_MIN) * time(&group.pipeline)
+            time(&best) < (1.0 - RECUT_GAIN_MIN) * time(&group.pipeline)
+                || group.pipeline.load_with(&self.kept) > load_max
         };
-        stages > 1 && self.groups.iter().any(would_gain)
+        placement.parallelism.pipeline_stages > 1 && self.groups.iter().any(would_gain)
     }
 
     /// The ranks that compute a layer in `group`, by `ep_rank`.
@@ -146,20 +175,19 @@ impl Holders {
         self.spans.partition_point(|span| span.layers.end <= layer)
     }
 
-    /// The [`Pipeline::busiest_load`] of a group.
+    /// The [`Pipeline::load_with`] of a group.
     pub fn busiest_load(&self, group: usize) -> f64 {
-        self.groups[group].pipeline.busiest_load()
+        self.groups[group].pipeline.load_with(&self.kept)
     }
 
     /// Each host's share of a layer's expert work, by `ep_rank` and in any unit. None is 0.
     pub fn expert_shares(&self, group: usize, layer: usize, speeds: &Speeds) -> Vec<u32> {
-        let (Group { ranks, pipeline, .. }, hosts) = (&self.groups[group], self.hosts_of(group, layer).len());
-        let shares = pipeline.parts(layer).iter().flat_map(|part| {
-            let weight = (part.experts * hosts) as f64 / (self.experts * part.positions.len()) as f64;
-            let within = speeds.expert_shares(&ranks[part.positions.clone()]).into_iter();
-            within.map(move |share| ((f64::from(share) * weight) as u32).max(1))
-        });
-        shares.collect()
+        self.groups[group].row_shares(layer, |ranks| speeds.expert_shares(ranks))
+    }
+
+    /// The same if the hosts of each stage were equally fast.
+    pub fn even_shares(&self, group: usize, layer: usize) -> Vec<u32> {
+        self.groups[group].row_shares(layer, |ranks| vec![1 << 16; ranks.len()])
     }
 
     /// Each host's share of a layer's token chunks, likewise. Some may be 0.
@@ -177,6 +205,47 @@ impl Group {
     fn hosts_of(&self, layer: usize) -> &[u32] {
         &self.ranks[self.pipeline.positions(layer)]
     }
+
+    /// `within_stage` gives the shares of one stage's ranks.
+    fn row_shares(&self, layer: usize, within_stage: impl Fn(&[u32]) -> Vec<u32>) -> Vec<u32> {
+        let shares = self.pipeline.parts(layer).iter().flat_map(|part| {
+            let weight = part.rows * self.hosts_of(layer).len() as f64 / part.positions.len() as f64;
+            let within = within_stage(&self.ranks[part.positions.clone()]).into_iter();
+            within.map(move |share| ((f64::from(share) * weight) as u32).max(1))
+        });
+        shares.collect()
+    }
+}
+
+fn fastest_pipeline(
+    placement: &Placement,
+    model: &ModelDescription,
+    ranks: &[u32],
+    speeds: &Speeds,
+) -> Pipeline {
+    let plan = &placement.parallelism;
+    Pipeline::within(model, &speeds.of_each(ranks), plan.pipeline_stages, plan.stage_load_max)
+}
+
+/// The pipeline for a group of these `ranks`, and the greatest load with which another may stay in its place.
+fn level_enough(
+    fastest: Pipeline,
+    placement: &Placement,
+    model: &ModelDescription,
+    ranks: &[u32],
+    kept: &KeptShares,
+) -> (Pipeline, f64) {
+    let planned = match kept.cuts_lag() {
+        true => MAKING_UP_LOAD,
+        false => placement.parallelism.stage_load_max.min(PLANNED_LOAD_MAX).max(fastest.busiest_load()),
+    };
+    if fastest.load_with(kept) <= planned * RECUT_OVERLOAD_MIN {
+        return (fastest, planned * RECUT_OVERLOAD_MIN);
+    }
+    let level =
+        fastest.levelled(model, kept, (planned * RECUT_LOAD_SHARE).max(1.0), placement.stretch_max(ranks));
+    let load_max = planned.max(level.load_with(kept)) * RECUT_OVERLOAD_MIN;
+    (level, load_max)
 }
 
 fn spans(groups: &[Group], layers: usize) -> Vec<Span> {

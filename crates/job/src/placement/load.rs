@@ -55,6 +55,11 @@ impl LoadModel {
         if pipeline_stages > 1 { Self { pipeline_stages, stage_load, ..self } } else { self }
     }
 
+    /// The greatest share of a step's assignments that is assumed to meet a full expert.
+    pub(crate) fn overflow_share(self) -> f64 {
+        1.0 - self.kept_share
+    }
+
     /// The fewest expert chunks that a step is assumed to keep, given its `experts`.
     pub(crate) fn kept_chunks(self, layout: &BatchLayout, experts: usize) -> usize {
         let rows = ((layout.tokens() * self.top_k) as f64 * self.kept_share) as usize;

@@ -35,8 +35,8 @@ const TABLE_BYTES_PER_ASSIGNMENT: u64 = 32;
 const SAVE_BUFFER_BYTES: u64 = 128 << 20;
 /// A routing round's statistics for one expert, as they are counted and as they are sent.
 const STATISTICS_BYTES_PER_EXPERT: u64 = 1024;
-/// A drop record, in a list that may have room for twice as many.
-const DROP_RECORD_BYTES: u64 = 2 * size_of::<trimtab_balance::LogRecord>() as u64;
+/// A drop record takes two or three bytes: as it is collected, once it is encoded, and in its file.
+const DROP_RECORD_BYTES: u64 = 8;
 /// The interval of the fastest of a pipeline's hosts that are meant to be alike, over an even one.
 const STRETCH_USUAL_MAX: f64 = 1.05;
 /// The microbatches in flight that a pipeline may have, over those that would just give every host work. With the last,
@@ -54,6 +54,13 @@ impl super::Placement {
         let spare_bytes =
             (self.hosts[rank].memory_bytes / 4 * 3).saturating_sub(most_bytes).min(expected_bytes);
         if self.parallelism.memory.recompute { 0 } else { spare_bytes }
+    }
+
+    /// The longest interval of a pipeline for which all of these `ranks` have room, over an even one.
+    pub(super) fn stretch_max(&self, ranks: &[u32]) -> f64 {
+        let least_bytes = ranks.iter().map(|&rank| self.hosts[rank as usize].memory_bytes).min().unwrap_or(0);
+        let room = least_bytes as f64 * PLANNED_SHARE / self.parallelism.memory_bytes as f64;
+        room.max(LIMITED_TOKEN_SHARE)
     }
 }
 
@@ -98,6 +105,8 @@ pub(super) struct MemoryModel<'a> {
     frozen_stage_bytes: Vec<u64>,
     /// How all hosts together save.
     saving: SavePlan,
+    /// Whether there must be room to log all that collapsed routers would drop or reroute.
+    pub may_collapse: bool,
 }
 
 impl<'a> MemoryModel<'a> {
@@ -116,6 +125,7 @@ impl<'a> MemoryModel<'a> {
                 .collect(),
             trained_stage_parameters: model.stages.iter().map(trained).collect(),
             saving: SavePlan::new(job, 1),
+            may_collapse: true,
             row_bytes: RowFormat::new(job.spec.exchange.precision, model.hidden).bytes() as u64,
             stage_parameters: model.stages.iter().map(|stage| stage.parameters() as u64).collect(),
             model,
@@ -243,7 +253,7 @@ impl<'a> MemoryModel<'a> {
             + unheld * self.copy_bytes()
             + unheld_frozen_bytes
             + fullest.max().unwrap_or(0)
-            + spec.drops_per_host(share.hosts) * DROP_RECORD_BYTES
+            + spec.logged_per_host(share.hosts, self.may_collapse) * DROP_RECORD_BYTES
             + spec.history_memory_bytes(share.hosts)
     }
 

@@ -11,6 +11,7 @@ mod cost;
 mod footprint;
 mod group_shape;
 mod holders;
+mod kept;
 mod lanes;
 mod links;
 mod load;
@@ -23,13 +24,16 @@ mod schedule;
 mod step_time;
 mod stragglers;
 
+use std::cmp::Ordering;
+
 use crate::{Job, JobSpec};
 use serde::{Deserialize, Serialize};
 
 pub use chunks::{Bucket, Chunks, Content};
 pub use cost::Candidate;
-pub use footprint::{Footprint, MemoryNeed, footprint, guaranteed_disk_bytes};
+pub use footprint::{Footprint, MemoryNeed, footprint, guaranteed_disk_bytes, memory_without_reserve};
 pub use holders::{Coordinates, Holders, Span};
+pub use kept::KeptShares;
 pub use lanes::lane_count;
 pub use load::LoadModel;
 pub use memory::{PLANNED_ONE_IN_MIN, unsettled_bytes_max};
@@ -37,7 +41,7 @@ pub use owners::OwnerHint;
 pub use pipeline::{Part, Pipeline};
 pub use resident::resident_bytes;
 pub use saving::{ROLLBACK_STEPS_MAX, SavePlan, stable_disk_bytes};
-pub use schedule::{Done, Schedule, TokenHolder, TokenHolders};
+pub use schedule::{Done, LOAD_MAX, Schedule, TokenHolder, TokenHolders};
 pub use step_time::{MachineSpeeds, StepWork};
 pub use stragglers::Speeds;
 
@@ -178,6 +182,16 @@ impl Placement {
     }
 }
 
+/// How the number of replica groups that a ramp allows so many `hosts` changes from one saved step to a later one.
+pub fn change_in_groups(job: &Job, hosts: usize, saved_steps: [u64; 2]) -> Ordering {
+    let [before, after] = saved_steps.map(|step| job.spec.fewest_tokens_after(step));
+    if before == after || saved_steps[1] >= job.spec.steps {
+        return Ordering::Equal;
+    }
+    let [before, after] = saved_steps.map(|step| candidates::groups_max(&job.to_plan_after(step), hosts));
+    after.cmp(&before)
+}
+
 /// The most hosts among which `job`'s expert work can be levelled to within the promised 1.3 times the mean.
 pub fn hosts_max(job: &Job) -> usize {
     level_hosts_max(&job.spec)
@@ -205,8 +219,8 @@ fn hosts_taking_turns_max(spec: &JobSpec) -> usize {
     LoadModel::of(spec).kept_chunks(&spec.batch_layout(), spec.model.experts).max(ALWAYS_LEVEL)
 }
 
-/// Whether a job's hosts take over expert chunks from each other. Without `balance.spill`, they do so only where the load
-/// promise needs it: if nothing is sure to keep the experts level, or if so many hosts cannot hold about equally many.
+/// Whether a job's hosts take over expert chunks from each other even while none is at its ceiling. Without `balance.spill`,
+/// they do so only if nothing is likely to keep the experts level, or if so many hosts cannot hold about equally many.
 pub fn spills(spec: &JobSpec, hosts: usize) -> bool {
     /// With fewer assignments for an expert, a batch partition has too few to steer by.
     const STEERED_SHARE_MIN: usize = 16;

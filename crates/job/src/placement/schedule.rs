@@ -20,8 +20,8 @@ use super::{Holders, LoadModel, Speeds};
 const LOAD_PROMISED: f64 = 1.3;
 /// A host that is expected to be within this of an even share is as level as in any other step.
 const NEARLY_LEVEL: f64 = 1.1;
-/// The most expert work that a host is given.
-pub(super) const LOAD_MAX: f64 = 1.25;
+/// The most expert work that a host is given, over the mean.
+pub const LOAD_MAX: f64 = 1.25;
 
 /// A host that computes some of a microbatch's tokens.
 #[derive(Clone, Debug)]

@@ -26,6 +26,8 @@ const POLL: Duration = Duration::from_millis(5);
 const LOCK_TIMEOUT: Duration = Duration::from_secs(900);
 const SUPERVISOR_STOP_TIMEOUT: Duration =
     super::backend::SAVE_TIMEOUT.saturating_add(Duration::from_secs(20));
+/// Longer than a host's notice.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long client commands get to finish before a cluster is stopped under them.
 const CLIENTS_GRACE: Duration = Duration::from_secs(5);
 
@@ -122,12 +124,25 @@ impl ClusterLock {
     /// `false` if there is no supervisor, or if the layout has changed in other ways.
     pub fn grow(&self, layout: &Layout) -> Outcome<bool> {
         let Some(supervisor) = Presence::of(&self.folder.supervisor()) else { return Ok(false) };
-        if !Layout::read(&self.folder)?.grows_into(layout) {
+        let before = Layout::read(&self.folder)?;
+        let promoted = before.promoted_in(layout);
+        // The supervisor of an earlier release would leave those hosts as they are.
+        if !before.grows_into(layout) || !promoted.is_empty() && !runs_this_program(&supervisor) {
             return Ok(false);
         }
         supervisor_is_here(&supervisor)?;
+        let replaced =
+            Vec::from_iter(promoted.iter().filter_map(|id| Presence::of(&self.folder.presences().join(id))));
         layout.write(&self.folder)?;
         signal(supervisor.pid, Signal::HUP);
+        // Until they have ended, they would pass for the hosts that the caller waits for.
+        let deadline = Instant::now() + REPLACEMENT_TIMEOUT;
+        while replaced.iter().any(|it| exists(it.pid)) {
+            if Instant::now() > deadline {
+                return Ok(false);
+            }
+            sleep(POLL);
+        }
         Ok(true)
     }
 
@@ -149,8 +164,7 @@ impl ClusterLock {
         let supervisor = || Presence::of(&self.folder.supervisor());
         supervisor().iter().try_for_each(supervisor_is_here)?;
         // The supervisor of an earlier release would kill the servers before they have saved anything.
-        let program_of = |pid: u32| fs::read_link(format!("/proc/{pid}/exe")).ok();
-        if supervisor().is_none_or(|it| program_of(it.pid) != program_of(std::process::id())) {
+        if supervisor().is_none_or(|it| !runs_this_program(&it)) {
             stop_servers(&self.folder, &layout);
         }
         if let Some(supervisor) = supervisor() {
@@ -170,6 +184,11 @@ impl ClusterLock {
         ballast::refill(&self.folder, &layout);
         Ok(())
     }
+}
+
+fn runs_this_program(process: &Presence) -> bool {
+    let program_of = |pid: u32| fs::read_link(format!("/proc/{pid}/exe")).ok();
+    program_of(process.pid) == program_of(std::process::id())
 }
 
 fn supervisor_is_here(supervisor: &Presence) -> Outcome {

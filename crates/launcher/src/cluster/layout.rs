@@ -324,7 +324,6 @@ impl Layout {
 
     /// Whether `next` is this cluster with more hosts, or with nothing changed.
     pub fn grows_into(&self, next: &Self) -> bool {
-        let adds_hosts = next.settings.hosts > self.settings.hosts && self.disks == self.settings.hosts;
         let [before, after] = [self, next].map(|layout| {
             let mut settings = Settings { hosts: 0, spot: 0, ..layout.settings.clone() };
             // Another path to the same file is no change.
@@ -340,9 +339,9 @@ impl Layout {
         same_otherwise
             && self.lifetime == next.lifetime
             && self.settings.spot <= next.settings.spot
-            // A host that only serves its disk must restart in order to train.
-            && self.spot_disks.range(self.settings.spot..next.settings.spot).next().is_none()
-            && (adds_hosts || next.settings.hosts == self.settings.hosts)
+            && self.settings.hosts <= next.settings.hosts
+            // The supervisor cannot stop a single host on another machine.
+            && (self.is_local(Role::Host) || self.promoted_in(next).is_empty())
     }
 
     /// Where the records are.

@@ -1,6 +1,7 @@
 //! Migrates the folder of a cluster that an earlier release ran.
 //!
 //! In format 0, nothing says whose the hosts' disks are, and `trimtab run` has made data roots of its job's own paths.
+//! Format 2 only adds keys to jobs, which a program of format 1 would take for damage.
 //!
 //! Invariants:
 //! - The folder has its old number before anything in it changes, and gets the next one after that migration has ended.
@@ -18,7 +19,7 @@ use super::layout::{Layout, Lifetime};
 use crate::failure::{BadInput, Outcome};
 
 /// Each leads from the format of its index to the next.
-const MIGRATIONS: [fn(&Folder, &Layout); POOL_FORMAT as usize] = [claim_disks];
+const MIGRATIONS: [fn(&Folder, &Layout); POOL_FORMAT as usize] = [claim_disks, |_, _| ()];
 
 /// The folder's format. Fails if that is a later one.
 pub(super) fn format(folder: &Folder) -> Outcome<u32> {

@@ -105,6 +105,17 @@ impl Layout {
         })
     }
 
+    /// The hosts that only serve their disks here and train in `next`, for which they must restart.
+    pub(super) fn promoted_in(&self, next: &Self) -> Vec<String> {
+        let parts = self.parts().into_iter();
+        let promoted = parts.filter(|&(role, it)| self.only_stores(role, it) && !next.only_stores(role, it));
+        promoted.map(|(role, index)| role.id(index)).collect()
+    }
+
+    fn only_stores(&self, role: Role, index: usize) -> bool {
+        role.is_host() && index >= if role == Role::Host { self.settings.hosts } else { self.spot_trainers() }
+    }
+
     fn spot_trainers(&self) -> usize {
         if self.lifetime == Lifetime::UntilDown { self.settings.spot } else { 0 }
     }
@@ -235,14 +246,11 @@ impl Layout {
         {
             argv.value("--python", format!("{name}={}", path.display()));
         }
+        argv.switch("--allow-unconfined-code", true);
         let is_stable = role == Role::Host;
         argv.switch("--spot", !is_stable);
-        argv.switch(
-            "--yield-machine",
-            is_stable && self.settings.host_disks.is_some() && !self.is_local(role),
-        );
-        let trainers = if is_stable { self.settings.hosts } else { self.spot_trainers() };
-        argv.switch("--storage-only", index >= trainers);
+        argv.switch("--yield-machine", self.settings.host_disks.is_some() && !self.is_local(role));
+        argv.switch("--storage-only", self.only_stores(role, index));
         argv.0.extend(self.settings.local.encryption.flag().map(Into::into));
     }
 

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::backend::{Ending, Launcher};
@@ -85,6 +86,8 @@ struct Part {
     process: Process,
     state: State,
     restart_delay: Duration,
+    /// Whether it was stopped in order to start with other flags.
+    is_replaced: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -143,14 +146,30 @@ impl Supervisor {
         for part in self.parts.iter_mut().filter(|part| part.state == State::Ended) {
             part.state = due;
         }
-        let home = Home::read(&self.folder);
+        let (home, promoted) = (Home::read(&self.folder), self.layout.promoted_in(&layout));
         for (role, index) in layout.parts() {
             let process = layout.process(role, index, &self.folder, &self.machine, &home);
             match self.parts.iter_mut().find(|part| part.process.id == process.id) {
                 // A server that restarts must expect the hosts that were added. One that runs on remembers them.
                 Some(part) if role == Role::Server => part.process.argv = process.argv,
+                Some(part) if promoted.contains(&process.id) => {
+                    part.process.argv = process.argv;
+                    let running =
+                        Presence::of(&self.folder.presences().join(&process.id)).filter(Presence::is_here);
+                    let launched = part.process.pid.filter(|_| matches!(part.state, State::Launched(_)));
+                    if let Some(pid) = launched.or(running.map(|it| it.pid)) {
+                        part.is_replaced = true;
+                        // It may keep a running job's copies, so it gets a notice.
+                        crate::process::signal(pid, Signal::TERM);
+                    }
+                }
                 Some(_) => {}
-                None => self.parts.push(Part { process, state: due, restart_delay: RESTART_DELAY_MIN }),
+                None => self.parts.push(Part {
+                    process,
+                    state: due,
+                    restart_delay: RESTART_DELAY_MIN,
+                    is_replaced: false,
+                }),
             }
         }
         self.listing_is_stale = true;
@@ -279,6 +298,7 @@ impl Part {
             Ending::Failed(_) if !ran_long => (self.restart_delay * 2).min(RESTART_DELAY_MAX),
             _ => RESTART_DELAY_MIN,
         };
+        let restart = std::mem::take(&mut self.is_replaced) || restart;
         self.state = if restart { State::Due(Instant::now() + self.restart_delay) } else { State::Ended };
     }
 }

@@ -8,7 +8,7 @@
 //!   handle of the file releases the lock, so a process must never open its own presence file a second time.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::thread::sleep;
@@ -34,6 +34,9 @@ pub struct Presence {
     pub holder_pid: u32,
     /// The host name of its machine.
     pub machine: String,
+    /// Slurm's name for that machine, which need not resemble its host name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slurm_node: Option<String>,
     /// The boot and the pid namespace in which its pids hold. Earlier versions did not say.
     #[serde(default)]
     pub pid_namespace: Option<String>,
@@ -45,9 +48,11 @@ pub struct Presence {
 impl Presence {
     /// The live process that holds `file`. One that has only just started may not be visible yet.
     pub fn of(file: &Path) -> Option<Self> {
-        let mut text = String::new();
-        open_if_held(file)?.read_to_string(&mut text).ok()?;
-        parse(&text)
+        Self::in_file(&open_if_held(file)?)
+    }
+
+    fn in_file(file: &File) -> Option<Self> {
+        parse(&io::read_to_string(file).ok()?)
     }
 
     /// The last process that held `file`, alive or not.
@@ -60,6 +65,22 @@ impl Presence {
         self.machine == machine_name()
             && self.pid_namespace.as_ref().is_none_or(|theirs| *theirs == pid_namespace())
     }
+
+    /// Whether it names this machine, by any of that one's names.
+    pub fn names_this_machine(&self) -> bool {
+        let ours = [Some(machine_name()), slurm_node()];
+        let is_ours = |name: &String| ours.iter().flatten().any(|it| short_name(it) == short_name(name));
+        is_ours(&self.machine) || self.slurm_node.iter().any(is_ours)
+    }
+}
+
+/// A host name without its domain.
+pub(crate) fn short_name(machine: &str) -> &str {
+    machine.split_once('.').map_or(machine, |(name, _)| name)
+}
+
+fn slurm_node() -> Option<String> {
+    std::env::var("SLURMD_NODENAME").ok()
 }
 
 fn pid_namespace() -> String {
@@ -109,7 +130,10 @@ fn parse(text: &str) -> Option<Presence> {
 }
 
 /// This process's lock on a presence file. Dropping it releases the lock.
-pub struct Claim(File);
+pub struct Claim {
+    file: File,
+    slurm_node: Option<String>,
+}
 
 impl Claim {
     /// Locks the file, or fails if another process holds it.
@@ -129,10 +153,12 @@ impl Claim {
             }
             sleep(Duration::from_millis(10));
         }
-        let claim = Self(file);
+        // A process that is started by hand is not told.
+        let known = || Presence::in_file(&file).filter(|last| last.machine == machine_name())?.slurm_node;
+        let claim = Self { slurm_node: slurm_node().or_else(known), file };
         claim.announce(std::process::id(), address).map_err(named)?;
         // A file that a loss of power had left empty would release its host from this machine.
-        let _ = claim.0.sync_all();
+        let _ = claim.file.sync_all();
         Ok(claim)
     }
 
@@ -142,9 +168,10 @@ impl Claim {
             pid,
             holder_pid: std::process::id(),
             machine: machine_name(),
+            slurm_node: self.slurm_node.clone(),
             pid_namespace: Some(pid_namespace()),
             address: address.to_owned(),
         };
-        self.0.write_all_at(format!("{}\n", serde_json::to_string(&presence)?).as_bytes(), 0)
+        self.file.write_all_at(format!("{}\n", serde_json::to_string(&presence)?).as_bytes(), 0)
     }
 }

@@ -51,10 +51,13 @@ pub struct AdaptedFolder {
 }
 
 impl BaseModel {
-    /// The folder's chat template is kept only if the job's data has none.
-    pub fn read(folder: &ModelFolder, data_has_template: bool) -> Result<Self, FolderError> {
+    /// The folder's chat template is kept only if the job's data has none. `pads_left` is the default of its tokenizer's class.
+    pub fn read(folder: &ModelFolder, data_has_template: bool, pads_left: bool) -> Result<Self, FolderError> {
         let mut tokenizer = folder.keys_in(ExportFile::TokenizerConfig)?.unwrap_or_default();
         tokenizer.retain(|key, value| TOKENIZER_KEYS.contains(&key.as_str()) && !value.is_null());
+        if pads_left {
+            tokenizer.entry("padding_side").or_insert(json!("left"));
+        }
         if data_has_template {
             tokenizer.remove(TEMPLATE);
         } else if let Some(template) = folder.text_in(TEMPLATE_FILE)? {

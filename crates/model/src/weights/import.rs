@@ -293,6 +293,11 @@ impl ModelFolder {
         Ok(hasher.finalize())
     }
 
+    /// Where it is.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub(crate) fn error(&self, problem: String) -> FolderError {
         FolderError::new(&self.path, problem)
     }
@@ -357,12 +362,17 @@ impl ModelFolder {
         Ok(TensorSum::of(name, first, values))
     }
 
-    /// Whether a tensor has a value that no bfloat16 holds.
-    pub fn is_finer_than_bf16(&self, name: &str, shape: &[usize]) -> Result<bool, FolderError> {
+    /// Whether a tensor has a value that no bfloat16 holds, among its first `values_max`.
+    pub fn is_finer_than_bf16(
+        &self,
+        name: &str,
+        shape: &[usize],
+        values_max: usize,
+    ) -> Result<bool, FolderError> {
         if self.tensors.get(name).is_some_and(|(_, info)| info.dtype == Dtype::BF16) {
             return Ok(false);
         }
-        for piece in tiles(shape.iter().product(), READ_VALUES) {
+        for piece in tiles(values_max.min(shape.iter().product()), READ_VALUES) {
             let mut values = vec![0.0; piece.len()];
             self.read(name, shape, piece.start, &mut values)?;
             if values.iter().any(|&value| bf16::from_f32(value).to_f32() != value) {

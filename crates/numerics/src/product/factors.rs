@@ -3,6 +3,8 @@
 //! A factor has a *depth*, along which the product sums, and an *outer* size: the rows of a left factor, the
 //! columns of a right one. Packing pads the depth with zeros to a whole pair, and leaves room for the outer size
 //! to reach a multiple of 32, so that the kernel never reads a partial tile.
+//!
+//! A product's checksum takes its factors as they were packed, so packing is done [`twice()`].
 
 use std::ops::Range;
 
@@ -11,7 +13,7 @@ use super::integers::{BLOCK, BLOCK_WORDS, SPAN};
 use super::packing::{self, Place};
 use super::{Products, Rounding};
 use crate::matrix::Aligned;
-use crate::{Checksum, LANES, View};
+use crate::{Checksum, LANES, View, twice};
 
 /// Columns of a [`Right`] that lie together.
 pub(super) const PANEL: usize = 4 * LANES;
@@ -107,7 +109,7 @@ pub(super) struct Factor<'a> {
 
 impl Factor<'_> {
     #[inline(always)]
-    fn outer(self, range: Range<usize>) -> Self {
+    pub fn outer(self, range: Range<usize>) -> Self {
         let linear = self.shape.panel_step == PANEL * self.shape.outer_step;
         assert!(
             range.end <= self.shape.outer && range.start.is_multiple_of(if linear { LANES } else { PANEL })
@@ -157,7 +159,11 @@ impl Left {
     /// Replaces the contents.
     #[inline]
     pub fn pack(&mut self, products: Products, matrix: View) -> LeftView<'_> {
-        packing::left(products, matrix, self.reshape(products, matrix));
+        let mut place = self.reshape(products, matrix);
+        twice(|| {
+            packing::left(products, matrix, place.by_ref());
+            place.checksum()
+        });
         self.all()
     }
 
@@ -170,8 +176,12 @@ impl Left {
         right: &mut Right,
         first: usize,
     ) -> LeftView<'_> {
-        let right = right.place(products, [first, 0], [matrix.height(), matrix.width()]);
-        packing::both(products, matrix, self.reshape(products, matrix), right);
+        let mut right = right.place(products, [first, 0], [matrix.height(), matrix.width()]);
+        let mut left = self.reshape(products, matrix);
+        twice(|| {
+            packing::both(products, matrix, left.by_ref(), right.by_ref());
+            [left.checksum(), right.checksum()]
+        });
         self.all()
     }
 
@@ -238,7 +248,11 @@ impl Right {
     /// Replaces the contents by the transpose of `matrix`.
     pub fn pack_transposed(&mut self, products: Products, matrix: View) {
         self.reshape(products, matrix.width(), matrix.height());
-        self.pack_part_transposed(products, [0, 0], matrix);
+        let mut place = self.place(products, [0, 0], [matrix.width(), matrix.height()]);
+        twice(|| {
+            packing::transposed(products, matrix, place.by_ref());
+            place.checksum()
+        });
     }
 
     /// Sets the shape, for [`Self::pack_rows`] to fill.
@@ -278,10 +292,15 @@ impl Right {
     /// Fills the rows from `first` on, cut as for [`Self::rows`].
     #[inline]
     pub fn pack_rows(&mut self, products: Products, first: usize, rows: View) {
-        self.pack_part(products, [first, 0], rows);
+        let mut place = self.place(products, [first, 0], [rows.height(), rows.width()]);
+        twice(|| {
+            packing::right(products, rows, place.by_ref());
+            place.checksum()
+        });
     }
 
-    /// Fills the rectangle that begins at the row and column `corner`, cut as for [`Self::part`].
+    /// Fills the rectangle that begins at the row and column `corner`, cut as for [`Self::part`]. It packs only once, and
+    /// is for weights, whose whole layout is compared with a second one.
     #[inline]
     pub fn pack_part(&mut self, products: Products, corner: [usize; 2], part: View) {
         packing::right(products, part, self.place(products, corner, [part.height(), part.width()]));

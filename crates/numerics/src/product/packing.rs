@@ -5,13 +5,41 @@ use super::factors::{PANEL, Shape};
 use super::format::{Format, RUN, with_format};
 use super::integers::{self, Layout};
 use crate::path::inlined;
-use crate::{LANES, Vector, View};
+use crate::{Checksum, LANES, SPAN, Vector, View};
 
 /// Where a factor's words go.
 pub(super) struct Place<'a> {
     pub words: &'a mut [f32],
     pub scales: &'a mut [f32],
     pub shape: Shape,
+}
+
+impl Place<'_> {
+    /// The same place, borrowed for a shorter time.
+    pub fn by_ref(&mut self) -> Place<'_> {
+        Place { words: self.words, scales: self.scales, shape: self.shape }
+    }
+
+    /// Of all that packing writes here, and of some padding that it leaves as it is.
+    pub fn checksum(&self) -> Checksum {
+        let (Self { words, scales, shape }, mut checksum) = (self, Checksum::default());
+        let is_integers = shape.rounding.is_to_integers();
+        if shape.word_step == 1 {
+            for block in 0..if is_integers { shape.depth.div_ceil(shape.block_depth()) } else { 1 } {
+                checksum.add(&words[block * shape.block_step..][..shape.outer * shape.outer_step]);
+            }
+        } else {
+            let panel_words = shape.words(shape.depth.next_multiple_of(shape.block_depth())) * PANEL;
+            for first in (0..shape.outer).step_by(PANEL) {
+                checksum.add(&words[shape.start_of(first)..][..panel_words]);
+            }
+        }
+        let spans = if is_integers { shape.depth.div_ceil(SPAN) } else { 0 };
+        for row in (0..shape.scale_of(spans, 0)).step_by(shape.scales_to_offsets) {
+            checksum.add(&scales[row..][..shape.outer.next_multiple_of(PANEL)]);
+        }
+        checksum
+    }
 }
 
 pub(super) fn left(products: Products, matrix: View, left: Place) {

@@ -1,6 +1,6 @@
 //! A small product, run at start-up to check that this processor's `vdpbf16ps` adds in the order that we define.
 
-use super::{Left, Products, Right, Rounding};
+use super::{Products, Right, Rounding, format, kernel};
 use crate::{Path, Random, View, ViewMut};
 
 const SIZE: usize = 64;
@@ -14,9 +14,11 @@ fn product_on(path: Path) -> Vec<u32> {
     let random = Random::new(0, "trial");
     let value = |index| f32::from_bits(random.bits(index) as u32 & 0x87ff_ffff | 0x3800_0000);
     let mut values: Vec<f32> = (0..(SIZE * SIZE) as u64).map(value).collect();
-    let (products, (mut left, mut right)) =
-        (Products { path, rounding: Rounding::Bf16 }, <(Left, Right)>::default());
-    left.pack_both(products, View::new(&values, SIZE), &mut right);
-    products.multiply(left.all(), right.all(), ViewMut::new(&mut values, SIZE));
+    let (products, mut factor) = (Products { path, rounding: Rounding::Bf16 }, Right::default());
+    // Nothing here may be done twice, since the checksums of that would wait for the path that is being chosen.
+    factor.reshape(products, SIZE, SIZE);
+    factor.pack_part(products, [0, 0], View::new(&values, SIZE));
+    let out = ViewMut::new(&mut values, SIZE);
+    format::with_format!(products, kernel::multiply(factor.transposed().0, factor.all().0, out, false));
     values.into_iter().map(f32::to_bits).collect()
 }

@@ -9,6 +9,8 @@ mod tests;
 
 pub use sampler::Sampler;
 
+use crate::Checksum;
+
 /// A matrix that is written row after row. Reuse does not allocate.
 #[derive(Default)]
 pub struct SparseMatrix {
@@ -17,7 +19,8 @@ pub struct SparseMatrix {
     ends: Vec<usize>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, bytemuck::Pod, bytemuck::Zeroable)]
+#[repr(C)]
 struct Entry {
     column: u32,
     value: f32,
@@ -49,6 +52,12 @@ impl SparseMatrix {
     #[inline]
     pub fn is_empty_row(&self, row: usize) -> bool {
         self.row(row).is_empty()
+    }
+
+    /// Adds all of its rows to `checksum`.
+    pub fn add_to(&self, checksum: &mut Checksum) {
+        checksum.add(bytemuck::cast_slice(&self.entries));
+        checksum.add(bytemuck::cast_slice(&self.ends));
     }
 
     /// Becomes the transpose of the matrix that has the rows of all `parts`, in order, and `width` columns.

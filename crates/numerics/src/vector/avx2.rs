@@ -358,6 +358,17 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn rotate_bits(self) -> Self {
+        let [low, high] = self.bits();
+        unsafe {
+            Self::of_bits(
+                _mm256_or_si256(_mm256_slli_epi32::<7>(low), _mm256_srli_epi32::<25>(low)),
+                _mm256_or_si256(_mm256_slli_epi32::<7>(high), _mm256_srli_epi32::<25>(high)),
+            )
+        }
+    }
+
+    #[inline(always)]
     fn negate_integers(self) -> Self {
         let ([low, high], [zero, _]) = (self.bits(), Self::splat(0.0).bits());
         unsafe { Self::of_bits(_mm256_sub_epi32(zero, low), _mm256_sub_epi32(zero, high)) }

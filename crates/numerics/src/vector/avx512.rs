@@ -287,6 +287,11 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn rotate_bits(self) -> Self {
+        unsafe { Self::of_bits(_mm512_rol_epi32::<7>(self.bits())) }
+    }
+
+    #[inline(always)]
     fn negate_integers(self) -> Self {
         unsafe { Self::of_bits(_mm512_sub_epi32(_mm512_setzero_si512(), self.bits())) }
     }

@@ -107,6 +107,8 @@ pub trait Vector:
     fn multiply_integers(self, other: Self) -> Self;
     /// Adds the low halves of two words, and their high halves. Wraps.
     fn add_words(self, other: Self) -> Self;
+    /// Rotates each lane's bits left by 7.
+    fn rotate_bits(self) -> Self;
     /// Also sets the bits in which `a` and `b` differ.
     fn or_difference(self, a: Self, b: Self) -> Self;
     /// The same value, of which the compiler then knows nothing, nor of memory. Whatever was computed or read before

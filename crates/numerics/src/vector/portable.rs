@@ -303,6 +303,11 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn rotate_bits(self) -> Self {
+        Self::each(|lane| f32::from_bits(self.0[lane].to_bits().rotate_left(7)))
+    }
+
+    #[inline(always)]
     fn negate_integers(self) -> Self {
         Self::each(|lane| f32::from_bits(self.0[lane].to_bits().wrapping_neg()))
     }

@@ -9,5 +9,5 @@ mod working_copy;
 
 pub use logged_gradient::LoggedGradient;
 pub use packing::{add_packed_sums, pack, pack_sums, unpack};
-pub use rows::{Misplaced, RowFormat, SHARED_ROWS};
+pub use rows::{RowFormat, SHARED_ROWS, WrongRow};
 pub use working_copy::{CopyShape, Damaged, WorkingCopy};

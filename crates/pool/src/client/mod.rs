@@ -20,9 +20,9 @@ use self::transport::{Call, Transport};
 use crate::api::{
     Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery,
     FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery,
-    NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry, ReroutedPage, RestoreQuery, Role,
-    SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User, Verification, VerifyQuery, WAS_DELETED,
-    by_id,
+    NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry, ROUNDED_BASE_HEADER, ReroutedPage,
+    RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User, Verification,
+    VerifyQuery, WAS_DELETED, by_id,
 };
 use crate::sweep::{Sweep, SweepRun, proposed_id_suffix};
 use crate::token::{Token, random_hex};
@@ -38,6 +38,14 @@ const JOB_ID_BYTES: usize = 5;
 const TICKET_BYTES: usize = 8;
 
 type Answer<T> = Result<T, ClientError>;
+
+/// What the server says about a file of an export.
+pub struct Exported {
+    /// The step that it is of.
+    pub step: u64,
+    /// See [`ROUNDED_BASE_HEADER`].
+    pub rounded_base_weight: Option<String>,
+}
 
 /// A client of a pool that retries through outages. It is cheap to clone.
 #[derive(Clone)]
@@ -157,15 +165,29 @@ impl Client {
         self.page(&["jobs", &by_id(id), "rerouted"], &query).await
     }
 
-    /// Writes one file of an export to `path`, and returns the step that it is of.
-    pub async fn export(&self, id: &str, file: ExportFile, query: ExportQuery, path: &Path) -> Answer<u64> {
+    /// Writes one file of an export to `path`.
+    pub async fn export(
+        &self,
+        id: &str,
+        file: ExportFile,
+        query: ExportQuery,
+        path: &Path,
+    ) -> Answer<Exported> {
         let call =
             Call { method: Method::GET, path: &["jobs", &by_id(id), "export", file.name()], timeout: SLOW };
         let headers = self
             .transport
             .save(call, |request| request.query(&query), path, || file.is_whole_at(path))
             .await?;
-        Ok(serde_json::from_slice(headers.get(EXPORTED_STEP_HEADER).map_or(&[], |step| step.as_bytes()))?)
+        Ok(Exported {
+            step: serde_json::from_slice(
+                headers.get(EXPORTED_STEP_HEADER).map_or(&[], |step| step.as_bytes()),
+            )?,
+            rounded_base_weight: headers
+                .get(ROUNDED_BASE_HEADER)
+                .and_then(|it| it.to_str().ok())
+                .map(str::to_owned),
+        })
     }
 
     /// Holds a job at its saved step, and frees its hosts.

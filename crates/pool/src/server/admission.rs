@@ -171,10 +171,9 @@ pub(super) fn check_fits(leader: &Leader, job: &Job, earlier: Option<&JobView>) 
         ));
     }
     // Servers are upgraded before hosts, so the hosts tell whether every process can read the job.
-    let is_behind = |host: &HostView| host.protocol.is_some_and(|protocol| protocol < 15);
-    if let Some(host) =
-        leader.hosts().into_iter().find(is_behind).filter(|_| job.spec.has_keys_of_protocol_15())
-    {
+    let is_behind =
+        |host: &HostView| host.protocol.is_some_and(|protocol| Some(protocol) < job.spec.protocol_needed());
+    if let Some(host) = leader.hosts().into_iter().find(is_behind) {
         let problem = format!(
             "host {} runs an earlier release, which cannot read this job; upgrade every host first",
             host.id
@@ -309,7 +308,7 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
     };
     let wanted = needs(hosts_wanted);
     let parameters = footprint(job, 1).parameters;
-    let mut candidates = Parallelism::candidates(job, &hosts);
+    let mut candidates = Parallelism::candidates(&job.to_plan_at_its_largest(), &hosts);
     let parallelism = candidates.remove(0).parallelism;
     let machines = BTreeSet::from_iter(hosts.iter().map(|host| host.machine)).len();
     let unsaved_seconds = parallelism.work.seconds_on(machines, speeds);
@@ -389,7 +388,10 @@ pub fn check_room(
 ) -> Result<(), String> {
     let wanted = trimtab_coordinator::hosts_wanted(job);
     let own_steps = with_own_steps(job);
-    let needs = footprint(&own_steps, wanted);
+    let (mut needs, begun) = (footprint(&own_steps, wanted), earlier.filter(|view| view.saved_step > 0));
+    if begun.is_some() {
+        needs.memory = trimtab_job::placement::memory_without_reserve(&own_steps, wanted);
+    }
     let memory_on = |host: &HostShape| needs.memory.bytes(host.threads as usize);
     let nearest = hosts.iter().min_by_key(|host| memory_on(host).saturating_sub(host.memory_bytes));
     let mut memory_remedy = "lower `parallelism.microbatch_tokens`".to_owned();
@@ -398,7 +400,6 @@ pub fn check_room(
     {
         memory_remedy += &format!(", give the hosts --threads {threads}");
     }
-    let begun = earlier.filter(|view| view.saved_step > 0);
     let disk_bytes = begun.map_or(needs.disk_bytes, |view| added_disk_bytes(job, view, wanted));
     let limits = [
         ("memory", nearest.map_or(0, memory_on), nearest.map(|host| host.memory_bytes), &*memory_remedy),

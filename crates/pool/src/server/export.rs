@@ -23,7 +23,7 @@ use trimtab_checkpoint::files::files_at_once;
 use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, DataRoots, Dataset};
 use trimtab_job::Job;
-use trimtab_job::export::{Runs, TensorFile};
+use trimtab_job::export::{Run, TensorFile};
 use trimtab_model::weights::{ExportDtype, ExportFile, generation_config_json, tokenizer_config_json};
 
 use super::Server;
@@ -31,7 +31,7 @@ use super::budget::Work;
 use super::error::{ApiError, Path, Query};
 use super::lookup::{find_own, for_step};
 use super::users::authenticate;
-use crate::api::{EXPORTED_STEP_HEADER, ExportQuery, User};
+use crate::api::{EXPORTED_STEP_HEADER, ExportQuery, ROUNDED_BASE_HEADER, User};
 
 const CHUNKS_IN_FLIGHT: usize = 8;
 
@@ -55,7 +55,10 @@ struct Extent {
     ),
     responses((
         status = OK, description = "The file", content_type = "application/octet-stream",
-        headers(("trimtab-step" = u64, description = "The step that it is of")),
+        headers(
+            ("trimtab-step" = u64, description = "The step that it is of"),
+            ("trimtab-rounded-base" = String, description = "A weight of the adapters' base that the job has rounded to bfloat16, if there is one"),
+        ),
     )),
 )]
 pub(super) async fn export(
@@ -92,13 +95,15 @@ pub(super) async fn export(
             None => opener.open(&id, step).await?,
         });
         let (extent, mut contents) = contents(&saved, &roots, file, dtype, &conditions).await?;
-        let _ = opened.send((saved, extent));
+        let is_adapter = matches!(file, ExportFile::AdapterWeights);
+        let rounded = is_adapter.then(|| saved.job().rounded_base_weight(&roots)).flatten();
+        let _ = opened.send((saved, extent, rounded));
         while let Some(piece) = contents.next().await
             && pieces.send(piece).await.is_ok()
         {}
         Ok(())
     })));
-    let Ok((saved, Extent { file_bytes, first_byte, entity_tag })) = has_opened.await else {
+    let Ok((saved, Extent { file_bytes, first_byte, entity_tag }, rounded)) = has_opened.await else {
         reading.await.map_err(ApiError::internal)??;
         return Err(ApiError::internal("the export ended before it began"));
     };
@@ -123,7 +128,8 @@ pub(super) async fn export(
     let status = if range.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let (range, entity_tag) =
         (range.map(|it| [(header::CONTENT_RANGE, it)]), entity_tag.map(|it| [(header::ETAG, it)]));
-    Ok((status, headers, range, entity_tag, Body::from_stream(contents)).into_response())
+    let rounded = rounded.map(|it| [(ROUNDED_BASE_HEADER, it)]);
+    Ok((status, headers, range, entity_tag, rounded, Body::from_stream(contents)).into_response())
 }
 
 /// A step that was held for a download, unless it can no longer be read.
@@ -146,7 +152,10 @@ async fn contents(
     dtype: ExportDtype,
     conditions: &HeaderMap,
 ) -> Result<(Extent, Contents), ApiError> {
-    let job = saved.job();
+    let has_settings =
+        matches!(file, ExportFile::Config | ExportFile::GenerationConfig | ExportFile::TokenizerConfig);
+    let completed = has_settings.then(|| saved.job().with_settings_of_its_folder(roots)).flatten();
+    let job = completed.as_ref().unwrap_or(saved.job());
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
     let base = job.spec.base.clone().unwrap_or_default();
     let whole = match file {
@@ -192,7 +201,7 @@ async fn contents(
                 first_wanted_byte(conditions, &entity_tag).filter(|it| *it < file_bytes).unwrap_or(0);
             let mut skipped = first_byte as usize;
             skipped -= header.drain(..skipped.min(header.len())).len();
-            runs.retain_mut(|(_, run)| {
+            runs.retain_mut(|Run { bytes: run, .. }| {
                 let bytes = skipped.min(run.len());
                 (run.start, skipped) = (run.start + bytes, skipped - bytes);
                 run.start < run.end
@@ -204,23 +213,23 @@ async fn contents(
     Ok((Extent { file_bytes: whole.len() as u64, first_byte: 0, entity_tag: None }, once(whole).boxed()))
 }
 
-fn weights(saved: Arc<SavedStep>, file: TensorFile, runs: Runs) -> Contents {
+fn weights(saved: Arc<SavedStep>, file: TensorFile, runs: Vec<Run>) -> Contents {
     let (file, expert_bytes) = (Arc::new(file), saved.job().description().expert.bytes());
     // The chunks of the last piece's adapters, and their weights.
     let mut last: Arc<(Vec<u32>, OnceCell<Vec<f32>>)> = Arc::default();
-    let read = move |(piece, range)| {
-        let chunks = file.adapters_of(piece);
+    let read = move |run: Run| {
+        let chunks = file.adapters_of(run.piece);
         if chunks != last.0 {
             last = Arc::new((chunks, OnceCell::new()));
         }
         let (saved, file, adapters) = (saved.clone(), file.clone(), last.clone());
         async move {
             let adapters = adapters.1.get_or_try_init(|| read_adapters(&saved, &file, &adapters.0)).await?;
-            let chunk = match file.chunk_of(piece) {
+            let chunk = match file.chunk_of(run.piece) {
                 Some(chunk) => saved.chunk(chunk).await?,
                 None => Bytes::new(),
             };
-            file.bytes(piece, &chunk, adapters).map(|bytes| bytes.slice(range)).map_err(ApiError::internal)
+            file.bytes(run, &chunk, adapters).map_err(ApiError::internal)
         }
     };
     let weights = stream::iter(runs).map(read).buffered(files_at_once(CHUNKS_IN_FLIGHT, [expert_bytes]));

@@ -96,14 +96,18 @@ async fn queue(
     let made = leader.job(&id).ok().map(|view| view.submission.job);
     // On another thread, so that a fork whose data hangs can still be abandoned, and let go of its parent.
     let derive = async move {
-        match repeated.map(|view| view.submission.job) {
-            Some(fork) => {
-                fork.repeat_fork(&set, |path| open_checked(&roots, "data.path", path, Some(&fork), &[]))
-            }
-            None => parent_job.fork_again(point, &set, made.as_deref(), |key, path| {
-                open_checked(&roots, key, path, Some(&parent_job), &[])
-            }),
+        let open = |key: &str, path: &_| open_checked(&roots, key, path, Some(&parent_job), &[]);
+        let Some(fork) = repeated.map(|view| view.submission.job) else {
+            return parent_job.fork_again(point, &set, made.as_deref(), open);
+        };
+        let open = |key: &str, path: &_| open_checked(&roots, key, path, Some(&fork), &[]);
+        let has_its_data = |path| open("data.path", path).is_ok_and(|data| fork.check_data(&data).is_ok());
+        let (own, parents) = (fork.spec.data.path.as_path(), parent_job.spec.data.path.as_path());
+        // The parent may know where the data has moved to. A path that the request names comes later, and so wins.
+        if own != parents && !has_its_data(own) && has_its_data(parents) {
+            set.insert(0, format!("data.path={}", serde_json::json!(parents)));
         }
+        fork.repeat_fork(&set, open)
     };
     let mut job = server.budgets.run(&caller, Work::Admission, derive).await?;
     check_all_bound(&server.data_roots, &job, Some(&fork.parent))?;

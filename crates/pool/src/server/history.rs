@@ -78,7 +78,7 @@ pub(super) async fn report(
         warnings.push(format!("no figures for the last steps: {error}"));
         None
     });
-    warnings.extend(spec.truncation_warning());
+    warnings.extend(spec.data_warnings());
     warnings.extend(recent.iter().filter_map(|recent| recent.spike).map(|spike| spike_warning(&view, spike)));
     warnings.extend(recent.as_ref().and_then(|recent| drop_warning(&spec.balance, recent.dropped_share)));
     warnings.extend(recent.as_ref().and_then(|recent| reroute_warning(&spec.balance, recent.rerouted_share)));

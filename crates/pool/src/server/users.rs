@@ -47,10 +47,12 @@ pub(super) fn stranger() -> ApiError {
     ApiError::new(StatusCode::UNAUTHORIZED, message)
 }
 
+pub(super) fn bearer(headers: &HeaderMap) -> Option<&str> {
+    headers.get(header::AUTHORIZATION)?.to_str().ok()?.strip_prefix("Bearer ")
+}
+
 pub(super) fn authenticate(headers: &HeaderMap, server: &Server) -> Result<User, ApiError> {
-    let bearer =
-        headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
-    let token = Token::from(bearer.ok_or_else(stranger)?.to_owned());
+    let token = Token::from(bearer(headers).ok_or_else(stranger)?.to_owned());
     if token.hash() == server.admin_token_hash {
         return Ok(User { user: FIRST_ADMIN.into(), role: Role::Admin });
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use trimtab_balance::{AssignmentSum, DropReason, DropRecord, LogRecord};
 use trimtab_numerics::wire::{RowFormat, SHARED_ROWS, pack};
-use trimtab_numerics::{MACS_PER_VALUE, prefetch, share};
+use trimtab_numerics::{MACS_PER_VALUE, ViewMut, prefetch, share, write_twice};
 
 use super::permutation::{Destination, Permutation, Slot};
 use super::{GATE_BYTES, Header};
@@ -101,8 +101,9 @@ impl Dispatcher {
             let message = |to: &Destination| {
                 let gates =
                     to.assignments.iter().flat_map(|&assignment| gates_tk[assignment as usize].to_le_bytes());
-                (!to.runs.is_empty())
-                    .then(|| vec![routes.gather_rows(&chunks, to), Vec::from_iter(gates).into()])
+                let mut gates = Vec::from_iter(gates);
+                gates.extend(crc32fast::hash(&gates).to_le_bytes());
+                (!to.runs.is_empty()).then(|| vec![routes.gather_rows(&chunks, to), gates.into()])
             };
             let messages = routes.permutation.destinations.iter().map(message).collect();
             chunks.iter_mut().for_each(|chunk| chunk.rows = Vec::new());
@@ -291,7 +292,7 @@ impl Returned {
                         let from = || ranks[plan.runs[slot.run as usize].ep_rank as usize] as usize;
                         let added =
                             format.add_scaled(first_token + offset as u32, row, factor(assignment), sums_d);
-                        added.map_err(|_| TaskError::Garbled { from: from() })?;
+                        added.map_err(|_| from())?;
                         ends_tk[assignment - first * top_k] =
                             row.last_chunk().copied().map_or(0.0, f32::from_le_bytes);
                     }
@@ -305,7 +306,10 @@ impl Returned {
         let runs =
             sums_td.chunks_mut(SHARED_ROWS * format.hidden).zip(ends_tk.chunks_mut(SHARED_ROWS * top_k));
         share(macs, runs.enumerate().zip(&mut outcomes), |((run, (sums_td, ends_tk)), outcome)| {
-            *outcome = add_run(run, sums_td, ends_tk);
+            let added = write_twice([sums_td, ends_tk].map(ViewMut::one_row), |[mut sums, mut ends]| {
+                add_run(run, sums.row_mut(0), ends.row_mut(0))
+            });
+            *outcome = added.map_err(|from| TaskError::Garbled { from });
         });
         outcomes.into_iter().collect::<Result<(), _>>().map(|()| ends_tk)
     }

@@ -19,7 +19,7 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
 use trimtab_model::{Directions, Engine, ExpertUnits, Weights};
 use trimtab_numerics::wire::{RowFormat, unpack};
-use trimtab_numerics::{Random, prefetch};
+use trimtab_numerics::{Random, ViewMut, prefetch, write_twice};
 
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
@@ -49,6 +49,7 @@ struct Work {
     layer: usize,
     format: RowFormat,
     chunk_rows: usize,
+    step: u64,
     /// `None` in an evaluation.
     unit_keys: Option<Random>,
     /// By token holder.
@@ -71,7 +72,7 @@ struct Inbound {
 struct InboundGradients {
     /// By row.
     d_outputs: Bytes,
-    /// By assignment.
+    /// By assignment, and then their checksum.
     gates: Bytes,
 }
 
@@ -122,6 +123,7 @@ impl Experts {
             layer,
             format: batch.format(),
             chunk_rows: batch.layout.expert_chunk_rows,
+            step: batch.step,
             unit_keys: batch.is_training.then(|| batch.unit_keys("expert chunk").fork(layer as u64)),
             inbound,
         });
@@ -151,7 +153,10 @@ impl Experts {
             ) {
                 Ok([d_outputs, gates])
                     if d_outputs.len() == inbound.inputs.len()
-                        && gates.len() == inbound.row_of.len() * GATE_BYTES =>
+                        && gates.split_last_chunk().is_some_and(|(gates, checksum)| {
+                            gates.len() == inbound.row_of.len() * GATE_BYTES
+                                && crc32fast::hash(gates).to_le_bytes() == *checksum
+                        }) =>
                 {
                     Ok(InboundGradients { d_outputs, gates })
                 }
@@ -369,10 +374,10 @@ impl Work {
                         &mut gates_r,
                         encoded,
                     )?;
-                    self.encode(rows, d_rows_rd, replies);
                     for (reply, d_gate) in replies.chunks_exact_mut(row_bytes).zip(gates_r) {
                         reply[row_bytes - GATE_BYTES..].copy_from_slice(&d_gate.to_le_bytes());
                     }
+                    self.encode(rows, d_rows_rd, replies);
                 }
                 Ok(())
             })
@@ -414,6 +419,7 @@ impl Work {
             })
         };
         let units = |rows: &[Row]| ExpertUnits {
+            step: self.step,
             keys: rows.chunks(self.chunk_rows).map(key).collect(),
             rows: self.chunk_rows,
             kept: segment.spare_kib.is_some().then(OnceLock::new),
@@ -449,23 +455,17 @@ impl Work {
         let row_bytes = self.format.bytes();
         let bytes = |row: &Row| &message(row.holder as usize)[row.index as usize * row_bytes..][..row_bytes];
         values_rd.resize(rows.len() * self.format.hidden, 0.0);
-        for (at, (row, values_d)) in
-            rows.iter().zip(values_rd.chunks_exact_mut(self.format.hidden)).enumerate()
-        {
-            prefetch(rows.get(at + ROWS_AHEAD).map_or(&[], bytes));
-            let misplaced = |_| TaskError::Garbled { from: self.inbound[row.holder as usize].rank };
-            self.format.decode(row.token, bytes(row), values_d).map_err(misplaced)?;
-        }
-        Ok(())
+        let decoded = write_twice([ViewMut::new(values_rd, self.format.hidden)], |[mut values_rd]| {
+            rows.iter().enumerate().try_for_each(|(at, row)| {
+                prefetch(rows.get(at + ROWS_AHEAD).map_or(&[], bytes));
+                self.format.decode(row.token, bytes(row), values_rd.row_mut(at)).map_err(|_| row.holder)
+            })
+        });
+        decoded.map_err(|holder| TaskError::Garbled { from: self.inbound[holder as usize].rank })
     }
 
     fn encode(&self, rows: &[Row], values_rd: &[f32], replies: &mut [u8]) {
-        let by_row = values_rd
-            .chunks_exact(self.format.hidden)
-            .zip(replies.chunks_exact_mut(replies.len() / rows.len()));
-        rows.iter()
-            .zip(by_row)
-            .for_each(|(row, (values_d, reply))| self.format.encode(row.token, values_d, reply));
+        self.format.encode(rows.iter().map(|row| row.token), values_rd, replies);
     }
 }
 

@@ -97,10 +97,19 @@ pub(crate) enum Address {
     Sample(SamplePiece),
     /// The hidden states that enter a layer.
     Hidden(Place),
-    /// Their gradient.
+    /// Their gradient, which is empty in an evaluation.
     HiddenGradients(Place),
     SampleSettled {
         span: usize,
+        number: usize,
+    },
+    /// The input of a chunk's update, for the host that is `hop` ranks after its owner.
+    Update {
+        hop: usize,
+        number: usize,
+    },
+    UpdateResult {
+        hop: usize,
         number: usize,
     },
 }
@@ -134,6 +143,8 @@ impl Address {
             Self::Delivery { number, round } => (41, [number, round, 0]),
             Self::MirroredPart { number } => (42, [number, 0, 0]),
             Self::Notice { number } => (20, [number, 0, 0]),
+            Self::Update { hop, number } => (43, [hop, number, 0]),
+            Self::UpdateResult { hop, number } => (44, [hop, number, 0]),
         };
         Tag { sequence: pass, kind, indices: indices.map(|index| index as u32) }
     }

@@ -29,6 +29,7 @@ impl Address {
             | Self::Notice { .. }
             | Self::Delivery { .. }
             | Self::Progress(_)
+            | Self::UpdateResult { .. }
             | Self::SampleSettled { .. } => return Priority::Control,
             Self::CarriedLedger { .. } => (0, 0),
             Self::Weights(edge) => (0, POSITIONS_PER_BUCKET * edge.bucket),
@@ -40,7 +41,7 @@ impl Address {
             Self::InputGradients(at) => backward(at, 2),
             Self::ShadowGradient { at, .. } => backward(at, 1),
             Self::HiddenGradients(at) => backward(at, 0),
-            Self::Sample(_) => (END, 0),
+            Self::Sample(_) | Self::Update { .. } => (END, 0),
             Self::Gradients(_) | Self::CarriedSums { .. } | Self::MirroredPart { .. } => (END, 1),
         };
         Priority::Bulk(((microbatch as u64) << 32) + position as u64)

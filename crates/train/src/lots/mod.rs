@@ -34,6 +34,7 @@ pub use open::OpenLot;
 
 use self::pace::Effort;
 use self::part::{Author, Label, Part};
+use crate::sampling::{OwedSamples, Unit};
 
 /// The parts that one host keeps. They belong to the job's process, and so outlive its generations.
 #[derive(Clone, Default)]
@@ -50,6 +51,7 @@ struct Kept {
     interval_min: Duration,
     /// Whether another host has ever computed one of this host's units again.
     is_checked: bool,
+    owed_samples: Arc<OwedSamples>,
     /// Whether this host has seen a sign of wrong arithmetic, on any host, since the last generation began.
     has_doubts: bool,
 }
@@ -100,8 +102,15 @@ impl Lots {
         self.0.lock().has_doubts = true;
     }
 
-    pub(crate) fn note_checked(&self) {
-        self.0.lock().is_checked = true;
+    pub(crate) fn note_checked(&self, unit: Unit) {
+        let kept = &mut *self.0.lock();
+        kept.is_checked = true;
+        kept.owed_samples.note_checked(unit);
+    }
+
+    /// A lot counts although some of its samples were lost, so the host has others checked in their place.
+    pub(crate) fn owed_samples(&self) -> Arc<OwedSamples> {
+        self.0.lock().owed_samples.clone()
     }
 
     /// Adds the `parts` of a new lot. If memory is short, those with the fewest microbatches go, which only costs their lots' work.

@@ -1,13 +1,14 @@
 //! A chunk's gradient sums on the wire.
 //!
 //! ```text
-//! bound u64 | first parameter that is not finite u32, or all ones | the packed sums, unless nothing was added
+//! bound u64 | first parameter that is not finite u32, or all ones | checksum u32 and the packed sums, unless nothing was added
 //! ```
 //!
 //! If any tensors are noted as trained, the bound is followed by [`HAS_TRAINED`], their count u32 and their numbers u16.
 
 use bytes::{Buf, BufMut, Bytes};
 use trimtab_model::ChunkGradient;
+use trimtab_numerics::expect_intact;
 use trimtab_numerics::wire::{add_packed_sums, pack_sums};
 
 /// No chunk has a parameter of this number.
@@ -23,11 +24,16 @@ pub(crate) fn pack_gradient(gradient: &ChunkGradient) -> Bytes {
         gradient.trained.iter().for_each(|&tensor| packed.put_u16_le(tensor));
     }
     packed.put_u32_le(gradient.not_finite_at.unwrap_or(u32::MAX));
-    pack_sums(&mut packed, &gradient.sums);
+    if !gradient.sums.is_empty() {
+        packed.put_u32_le(gradient.checksum);
+        pack_sums(&mut packed, &gradient.sums);
+    }
+    // The receiver would notice too, but could not tell whose fault it is.
+    expect_intact(gradient.is_intact());
     packed.into()
 }
 
-/// `None` unless `packed` is the gradient of a chunk of so many parameters.
+/// `None` unless `packed` is the gradient of a chunk of so many parameters, and the new sums match their checksum.
 pub(crate) fn add_packed_gradient(
     sum: &mut ChunkGradient,
     parameters: usize,
@@ -45,7 +51,8 @@ pub(crate) fn add_packed_gradient(
         return Some(());
     }
     sum.sums.resize(parameters, 0);
-    add_packed_sums(packed, &mut sum.sums)
+    sum.checksum = sum.checksum.wrapping_add(packed.try_get_u32_le().ok()?);
+    add_packed_sums(packed, &mut sum.sums).filter(|()| sum.is_intact())
 }
 
 #[cfg(test)]
@@ -56,6 +63,7 @@ mod tests {
     fn a_tensor_is_trained_if_any_host_says_so() {
         let part = |trained: &[u16], sums: &[i32]| ChunkGradient {
             sums: sums.to_vec(),
+            checksum: trimtab_numerics::checksum_of_sums(sums),
             bound: 1,
             not_finite_at: None,
             trained: trained.iter().copied().collect(),

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_balance::{GroupLimit, LayerAssignments, LogRecord, RerouteRecord, reroute};
 use trimtab_job::BatchLayout;
 use trimtab_model::{Pass, Weights, chosen_scores};
+use trimtab_numerics::twice;
 
 use super::tokens_of_round;
 use crate::batch::TokenChunk;
@@ -66,7 +67,13 @@ impl Rerouter {
                         });
                         let scores_e = &scores_te[row * bias_e.len()..][..bias_e.len()];
                         let experts_k = &mut chunk.experts_tk[choices(token)];
-                        reroute(scores_e, bias_e, self.limit, experts_k, &mut room_e);
+                        let chosen_k;
+                        (chosen_k, room_e) = twice(|| {
+                            let (mut chosen_k, mut room_e) = (experts_k.to_vec(), room_e.clone());
+                            reroute(scores_e, bias_e, self.limit, &mut chosen_k, &mut room_e);
+                            (chosen_k, room_e)
+                        });
+                        experts_k.copy_from_slice(&chosen_k);
                         let scores_k = chunk.scores_tk[choices(token)].iter_mut();
                         scores_k
                             .zip(chosen_scores(scores_e, experts_k, top_k))

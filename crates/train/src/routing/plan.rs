@@ -50,15 +50,8 @@ pub(super) struct Hosts<'a> {
     pub holders_e: &'a [u32],
     /// By `ep_rank`, in any unit.
     pub shares: Vec<u32>,
-    pub spill: bool,
-    /// `None` in a pipeline, whose hosts have unequal shares of a layer, and are level only over all layers.
-    pub level: Option<Level>,
-    /// Only in a pipeline, where a host's queue of microbatches evens out their loads.
+    /// `None` if this microbatch is levelled by itself.
     pub leeway: Option<&'a Mutex<Leeway>>,
-}
-
-/// What keeps hosts that have every layer level with the whole job's.
-pub(super) struct Level {
     /// The part of this microbatch that would put one of these hosts at the whole job's mean load.
     pub mean_share: f64,
     /// See [`Plan::in_turns`].
@@ -92,15 +85,12 @@ pub(super) fn plan_dispatch(
     }
 
     let (rows, chunk_rows) = (kept_e.iter().sum::<u64>(), chunk_rows as u64);
-    let Hosts { holders_e, shares, .. } = hosts;
-    let segments = match (&hosts.level, hosts.leeway) {
-        (_, Some(leeway)) if hosts.spill => {
-            Plan::with_leeway(&kept_e, chunk_rows, holders_e, shares, &mut leeway.lock())
-        }
-        (&Some(Level { mean_share, turn }), _) if hosts.spill => {
+    let &Hosts { holders_e, ref shares, leeway, mean_share, turn } = hosts;
+    let segments = match leeway {
+        Some(leeway) => Plan::with_leeway(&kept_e, chunk_rows, holders_e, shares, &mut leeway.lock(), turn),
+        None => {
             Plan::in_turns(&kept_e, chunk_rows, holders_e, shares, (rows as f64 * mean_share) as u64, turn)
         }
-        _ => Plan::new(&kept_e, chunk_rows, holders_e, shares, rows, hosts.spill),
     };
     for expert in 0..experts as u32 {
         let mut start = 0;

@@ -135,13 +135,14 @@ fn checksum(outputs: [&[f32]; 2], of_gradient: u64) -> u32 {
 pub(crate) fn replay(
     engine: &dyn Engine,
     weights: &dyn Weights,
+    step: u64,
     format: RowFormat,
     tamper: Tamper,
     input: &[u8],
 ) -> Result<Option<u32>, EngineError> {
     let Ok(Recording { keys, rows, inputs, backward }) = postcard::from_bytes(input) else { return Ok(None) };
     let mut discarded = Vec::from_iter(keys.iter().map(|_| UnitGradient::discarded()));
-    let units = &ExpertUnits { keys, rows, kept: None };
+    let units = &ExpertUnits { step, keys, rows, kept: None };
     let (call, inputs_rd) = (Call { engine, weights, units, tamper }, format.decode_all(&inputs));
     let Some((d_outputs, gates)) = backward else {
         let mut outputs_rd = vec![0.0; inputs_rd.len()];

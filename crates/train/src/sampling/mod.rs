@@ -16,6 +16,7 @@ use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
 use trimtab_job::placement::{Span, unsettled_bytes_max};
 
 pub(crate) use expert_chunk::ExpertChunk;
+pub(crate) use sampler::OwedSamples;
 pub(crate) use token_chunk::CheckedPass;
 pub(crate) use verdict::Results;
 
@@ -100,7 +101,9 @@ impl Sampling {
         let Context { checks, rank, .. } = context;
         let sampler = checked.map(|(step, pass)| {
             let held = context.holders.held_by(*rank).filter(|(layer, _)| span.layers.contains(layer));
+            let owed = context.keeper.as_ref().map(|keeper| keeper.lots.owed_samples());
             Sampler::new(checks, context.checks_one_in(*rank, step), pass, held.collect())
+                .owing(owed.unwrap_or_default())
         });
         let (taken, receiver) = mpsc::unbounded_channel();
         let sampling = Self {
@@ -177,10 +180,10 @@ impl Unit {
 
 /// A checksum of all that a unit computes.
 #[derive(Default)]
-struct ResultChecksum(crc32fast::Hasher);
+pub(crate) struct ResultChecksum(crc32fast::Hasher);
 
 impl ResultChecksum {
-    fn add_values(&mut self, values: &[f32]) {
+    pub fn add_values(&mut self, values: &[f32]) {
         let mut block = [0; 1024];
         for values in values.chunks(block.len()) {
             block
@@ -191,11 +194,11 @@ impl ResultChecksum {
         }
     }
 
-    fn add_word(&mut self, word: u64) {
+    pub fn add_word(&mut self, word: u64) {
         self.0.update(&word.to_le_bytes());
     }
 
-    fn finish(self) -> u32 {
+    pub fn finish(self) -> u32 {
         self.0.finalize()
     }
 }

@@ -7,7 +7,9 @@
 //! - All hosts have the same start. Where each has only a few token chunks, they then lose time in the same few steps,
 //!   instead of one of them holding up every step.
 //! - A host's first pass starts with its first unit, so a host that is always wrong gets no step saved.
+//! - Samples that a loss has left unchecked are made up for in later passes, as far as a plan has memory for that.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use trimtab_job::placement::PLANNED_ONE_IN_MIN;
@@ -28,6 +30,28 @@ impl Picker {
     }
 }
 
+/// The samples that a host was due to have checked, less those that it has had checked: of token chunks, and of expert chunks.
+#[derive(Default)]
+pub(crate) struct OwedSamples([AtomicU64; 2]);
+
+const TOKEN_CHUNKS: usize = 0;
+const EXPERT_CHUNKS: usize = 1;
+
+impl OwedSamples {
+    pub fn note_checked(&self, unit: Unit) {
+        take_one(&self.0[if matches!(unit, Unit::TokenChunk { .. }) { TOKEN_CHUNKS } else { EXPERT_CHUNKS }]);
+    }
+
+    pub fn counts(&self) -> [u64; 2] {
+        self.0.each_ref().map(|count| count.load(Relaxed))
+    }
+}
+
+/// False if there is none.
+fn take_one(count: &AtomicU64) -> bool {
+    count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1)).is_ok()
+}
+
 /// For one pass over a batch.
 pub(super) struct Sampler {
     token_chunks: Picker,
@@ -38,6 +62,9 @@ pub(super) struct Sampler {
     held: Vec<(usize, u32)>,
     first_chosen: u64,
     owes_first_expert_chunk: AtomicBool,
+    owed: Arc<OwedSamples>,
+    /// What earlier passes have left of those, and the further units that may make up for it.
+    arrears: [(AtomicU64, Picker); 2],
 }
 
 impl Sampler {
@@ -48,6 +75,11 @@ impl Sampler {
             let start = if pass == 1 { 0 } else { random.bits(kind) % one_in };
             Picker { picked, among: one_in, position: start.into() }
         };
+        let halfway = || {
+            let picker = picker(0, 1);
+            picker.position.fetch_add(one_in / 2, Relaxed);
+            (AtomicU64::new(0), picker)
+        };
         let spacing = (held.len() as u64).clamp(1, one_in);
         Self {
             token_chunks: picker(0, 1),
@@ -56,12 +88,30 @@ impl Sampler {
             held,
             first_chosen: random.bits(3) % spacing,
             owes_first_expert_chunk: (pass == 1).into(),
+            owed: Arc::default(),
+            arrears: [halfway(), halfway()],
         }
+    }
+
+    /// Has it count its samples in `owed`, and make up for those that are owed already.
+    pub fn owing(mut self, owed: Arc<OwedSamples>) -> Self {
+        if self.token_chunks.among >= 2 * PLANNED_ONE_IN_MIN {
+            self.arrears.iter_mut().zip(owed.counts()).for_each(|((left, _), count)| *left = count.into());
+        }
+        Self { owed, ..self }
+    }
+
+    /// Whether a unit is a sample, because it `is_due` or in place of an earlier one.
+    fn picks(&self, kind: usize, is_due: bool) -> bool {
+        let (left, picker) = &self.arrears[kind];
+        let may_make_up = picker.picks_next();
+        self.owed.0[kind].fetch_add(is_due.into(), Relaxed);
+        is_due || may_make_up && take_one(left)
     }
 
     /// Whether the token chunk that is about to be computed is a sample.
     pub fn picks_token_chunk(&self) -> bool {
-        self.token_chunks.picks_next()
+        self.picks(TOKEN_CHUNKS, self.token_chunks.picks_next())
     }
 
     /// The same for a chunk of an expert. Its forward and its backward pass count as a unit each.
@@ -75,11 +125,8 @@ impl Sampler {
             Err(_) => (self.borrowed_experts.picks_next(), false),
         };
         let is_watched = is_chosen && one_in >= PLANNED_ONE_IN_MIN;
-        (self.owes_first_expert_chunk.swap(false, Relaxed) || is_picked).then_some(Unit::ExpertChunk {
-            layer,
-            expert,
-            is_watched,
-        })
+        let is_due = self.owes_first_expert_chunk.swap(false, Relaxed) || is_picked;
+        self.picks(EXPERT_CHUNKS, is_due).then_some(Unit::ExpertChunk { layer, expert, is_watched })
     }
 
     pub fn picks_all(&self) -> bool {
@@ -113,6 +160,21 @@ mod tests {
         };
         assert_eq!(picked(1), [0]);
         assert_even(picked, 64);
+    }
+
+    #[test]
+    fn unchecked_samples_are_made_up_for_at_no_more_than_twice_the_rate() {
+        let owed = Arc::<OwedSamples>::default();
+        let samples = |(pass, is_checked): (u64, bool)| {
+            let sampler = sampler(pass, 0).owing(owed.clone());
+            let picked = (0..4 * SAMPLE_ONE_IN).filter(|_| sampler.picks_token_chunk()).count();
+            (0..picked)
+                .filter(|_| is_checked)
+                .for_each(|_| owed.note_checked(Unit::TokenChunk { first_token: 0 }));
+            picked
+        };
+        let passes = (2..).zip([true, false, false, true, true, true]);
+        assert_eq!(Vec::from_iter(passes.map(samples)), [4, 4, 8, 8, 8, 4]);
     }
 
     #[test]

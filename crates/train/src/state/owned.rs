@@ -13,7 +13,7 @@ use bytes::Bytes;
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_model::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::wire::{LoggedGradient, WorkingCopy};
-use trimtab_numerics::{LANES, Path, power_of_two};
+use trimtab_numerics::{LANES, Path, checksum_of_sums, power_of_two, twice};
 
 use super::late::Flaw;
 use super::scales::GradientScales;
@@ -21,13 +21,13 @@ use crate::error::TaskError;
 
 /// In place of a gradient's factor, also in the log, this leaves the weights and the optimizer's state as they are.
 pub(crate) const SKIPPED_UPDATE: f64 = -1.0;
-const DAMAGED: TaskError = TaskError::Corrupt("the weights or the optimizer's state");
+pub(super) const DAMAGED: TaskError = TaskError::Corrupt("the weights or the optimizer's state");
 
 pub(crate) struct OwnedChunk {
     pub id: ChunkId,
     /// The saver shares it until it has been written.
     pub values: Arc<Vec<f32>>,
-    checksum: u32,
+    pub(super) checksum: u32,
     pub working: Arc<WorkingCopy>,
     /// Set exactly if it is frozen.
     pub frozen_hash: Option<blake3::Hash>,
@@ -131,14 +131,19 @@ impl OwnedChunk {
         }
         let Update { engine, scales, step, skipped, gradient_factor, is_logged, tamper } = update;
         let (exponents, parameters) = (self.working.gradient_exponents().to_vec(), self.working.parameters());
-        let ChunkGradient { sums, trained, .. } = gradient;
+        let ChunkGradient { sums, checksum, trained, .. } = gradient;
         let is_skipped = *gradient_factor == SKIPPED_UPDATE;
-        let sums = if is_skipped { Vec::new() } else { sums };
+        let (sums, checksum) = if is_skipped { (Vec::new(), 0) } else { (sums, checksum) };
         let gradient =
             LoggedGradient { step: *step, skipped: *skipped, factor: *gradient_factor, exponents, sums };
         let mean = mean_gradient(&gradient, parameters);
         self.working.check()?;
         let entry = is_logged.then(|| gradient.encode()).map(|bytes| (bytes.clone(), blake3::hash(&bytes)));
+        // A second mean would take memory that only a job with a log has been given.
+        let unlogged_mean = (!is_logged).then(|| checksum_of(&mean_gradient(&gradient, parameters)));
+        if checksum_of_sums(&gradient.sums) != checksum {
+            return Err(TaskError::Corrupt("a gradient"));
+        }
         drop(gradient);
         let read_back = |(bytes, _): &(Bytes, _)| {
             let logged = LoggedGradient::decode(&mut &bytes[..], parameters)
@@ -159,6 +164,9 @@ impl OwnedChunk {
             false => engine.update_trained(self.id, *step, *skipped, mean, &trained, state),
         };
         let outcome = apply(logged_mean.as_ref().unwrap_or(&mean), &mut twin).and(apply(&mean, values));
+        if unlogged_mean.is_some_and(|checksum| checksum != checksum_of(&mean)) {
+            return Err(TaskError::Corrupt("a gradient"));
+        }
 
         self.checksum = checksum_of(&twin);
         self.working = working_copy(&**engine, *scales, self.id, *step, &twin);
@@ -191,18 +199,18 @@ pub(super) fn share(values: Arc<Vec<f32>>, lease: impl Send + 'static) -> Bytes 
     Bytes::from_owner(Shared(values, lease))
 }
 
-fn checksum_of(values: &[f32]) -> u32 {
+pub(super) fn checksum_of(values: &[f32]) -> u32 {
     crc32fast::hash(bytemuck::cast_slice(values))
 }
 
-fn working_copy(
+pub(super) fn working_copy(
     engine: &dyn Engine,
     scales: GradientScales,
     id: ChunkId,
     step: u64,
     state: &[f32],
 ) -> Arc<WorkingCopy> {
-    let exponents = scales.exponents(engine, id, step, state);
+    let exponents = twice(|| scales.exponents(engine, id, step, state));
     let weights = &state[..engine.description().size_of(id).parameters];
     Arc::new(WorkingCopy::new(weights, &exponents, scales.has_exact_weights))
 }

@@ -46,3 +46,28 @@ async fn a_flip_between_reading_a_chunk_and_restoring_it_is_caught() {
         assert!(matches!(started.await.err(), Some(TrainError::Corrupt { rank: 0, .. })), "chunk {chunk}");
     }
 }
+
+#[tokio::test]
+async fn a_flip_in_a_waiting_row_or_sum_gets_the_step_refused_and_no_host_blamed() {
+    use crate::exec::Address;
+    let kinds: [fn(&Address) -> bool; 5] = [
+        |it| matches!(it, Address::Dispatch(_)),
+        |it| matches!(it, Address::Combine(_)),
+        |it| matches!(it, Address::OutputGradients(_)),
+        |it| matches!(it, Address::InputGradients(_)),
+        |it| matches!(it, Address::Gradients(_)),
+    ];
+    let fixture = Fixture::new(&["steps=1"]);
+    for (kind, is_of_kind) in kinds.into_iter().enumerate() {
+        let mut cluster = fixture.start(2, 0, None).await;
+        cluster.trainers[1].peers.tamper = Some(Arc::new(move |_, address, parts| {
+            if let Some(part) = parts.last_mut().filter(|part| is_of_kind(&address) && part.len() > 18) {
+                let mut bytes = part.to_vec();
+                bytes[18] ^= 1;
+                *part = bytes.into();
+            }
+        }));
+        let error = cluster.step().await.err();
+        assert!(matches!(error, Some(TrainError::Refused(_))), "{kind}: {error:?}");
+    }
+}

@@ -123,7 +123,6 @@ async fn every_unit_is_checked_on_a_host_on_probation_and_in_a_job_that_asks_for
 }
 
 #[tokio::test]
-#[should_panic(expected = "a wrong step has passed")]
 async fn checking_every_unit_finds_a_bit_that_flips_in_a_waiting_row() {
     let fixture = Fixture::new(&["steps=1", "exchange.precision='f32'"]);
     let mut cluster = fixture.start(2, 0, None).await;
@@ -135,6 +134,67 @@ async fn checking_every_unit_finds_a_bit_that_flips_in_a_waiting_row() {
             parts[0] = rows.into();
         }
     }));
+    if let Ok(saved) = cluster.step().await {
+        assert_eq!(saved.digest(), fixture.digests(1).await[0], "a wrong step has passed");
+    }
+}
+
+#[tokio::test]
+async fn a_host_whose_updates_are_always_wrong_is_named_if_there_is_a_third() {
+    let (fixture, faulty_job) = (Fixture::new(&[]), Fixture::new(&["optimizer.weight_decay=0.5"]).job);
+    for (hosts, faulty, on_probation) in [(2, 1, 1), (3, 0, 0), (3, 0, 2), (5, 4, 4)] {
+        let mut cluster = fixture.start(hosts, 0, None).await;
+        for trainer in &mut cluster.trainers {
+            trainer.set_checks(Checks { ranks_on_probation: vec![on_probation], ..Checks::default() });
+        }
+        cluster.trainers[faulty].context.engine = Arc::new(NativeEngine::new(faulty_job.native()));
+        match cluster.step().await.err() {
+            Some(TrainError::Disputed { step: 1, .. }) if hosts == 2 => {}
+            Some(TrainError::WrongResult { culprit, .. }) if hosts > 2 && culprit == faulty => {}
+            other => panic!("rank {faulty} of {hosts}: {other:?}"),
+        }
+    }
+}
+
+#[tokio::test]
+async fn choices_of_experts_that_are_always_wrong_are_found_even_on_one_host() {
+    const WRONG_CHOICES: Tamper = |site, bytes| bytes[0] *= u8::from(site != TamperSite::Choices);
+    for checks in ["checks.one_in=1", "tokens_per_step=48000"] {
+        let fixture = Fixture::new(&["model.top_k=1", checks]);
+        let mut cluster = fixture.start(1, 0, None).await;
+        cluster.check(None, Some((0, WRONG_CHOICES)));
+        let error = cluster.step().await.err();
+        assert!(matches!(error, Some(TrainError::Corrupt { rank: 0, .. })), "{checks}: {error:?}");
+    }
+}
+
+/// The host that leads the routing gives one expert too much bias, whenever it corrects it.
+#[tokio::test]
+#[should_panic(expected = "a wrong step has passed")]
+async fn checking_every_unit_finds_a_bias_that_is_always_wrong() {
+    let fixture = Fixture::new(&["steps=1"]);
+    let mut cluster = fixture.start(3, 0, None).await;
+    cluster.check(Some(1), None);
+    cluster.trainers[0].peers.tamper = Some(Arc::new(|_, address, parts| {
+        if matches!(address, crate::exec::Address::Bias { .. }) {
+            let mut settings: Vec<(Vec<f32>, f32)> = crate::exec::decode(0, &parts[0]).unwrap();
+            settings[0].0[0] += 0.1;
+            parts[0] = crate::exec::encode(&settings);
+        }
+    }));
+    if let Ok(saved) = cluster.step().await {
+        assert_eq!(saved.digest(), fixture.digests(1).await[0], "a wrong step has passed");
+    }
+}
+
+/// The faulty host decays its weights too much, and is right in all else.
+#[tokio::test]
+async fn checking_every_unit_finds_an_update_that_is_always_wrong() {
+    let fixture = Fixture::new(&["steps=1"]);
+    let mut cluster = fixture.start(3, 0, None).await;
+    cluster.check(Some(1), None);
+    let faulty = Fixture::new(&["steps=1", "optimizer.weight_decay=0.5"]);
+    cluster.trainers[1].context.engine = Arc::new(NativeEngine::new(faulty.job.native()));
     if let Ok(saved) = cluster.step().await {
         assert_eq!(saved.digest(), fixture.digests(1).await[0], "a wrong step has passed");
     }

@@ -107,6 +107,19 @@ async fn the_other_groups_keep_all_their_work() {
 }
 
 #[tokio::test]
+async fn samples_that_a_loss_leaves_unchecked_are_made_up_for() {
+    let fixture = in_groups(&["balance.capacity_factor=inf", "steps=12"]);
+    let mut pool = Pool::new(&fixture, 6);
+    let of_experts = |pool: &Pool| pool.lots.iter().map(|lots| lots.owed_samples().counts()[1]).sum::<u64>();
+    let first = pool.start(None).await.0.step().await.unwrap();
+    assert_eq!(of_experts(&pool), 0);
+    pool.lose(&first, Loss { victim: 3, messages: 90, is_called_in: false }).await;
+    assert!(of_experts(&pool) > 0);
+    pool.start(Some(&first)).await.0.finish().await;
+    assert_eq!(of_experts(&pool), 0);
+}
+
+#[tokio::test]
 async fn losses_at_any_messages_and_other_groups_afterwards_change_no_bit() {
     let jobs: [&[&str]; 7] = [
         &[],

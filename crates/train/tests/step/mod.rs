@@ -11,6 +11,7 @@ mod golden;
 mod hand_over;
 mod heldout;
 mod later_rules;
+mod level_hosts;
 mod lots;
 mod lull;
 mod overlap;
@@ -123,13 +124,17 @@ impl Fixture {
     }
 
     async fn start_on(&self, hosts: Vec<HostShape>, threads: usize, from: Option<&Saved>) -> Cluster {
-        let communicators = Communicator::in_process(hosts.len()).await;
         let mut placement = Placement::fresh(&self.planned, hosts);
         // The planner would give most of these tiny models fewer stages, to keep their hosts level.
         if let Some(stages) = self.job.spec.parallelism.pipeline_stages {
             (placement.parallelism.pipeline_stages, placement.parallelism.stage_load_max) =
                 (stages, f64::INFINITY);
         }
+        self.start_with(placement, threads, from).await
+    }
+
+    async fn start_with(&self, placement: Placement, threads: usize, from: Option<&Saved>) -> Cluster {
+        let communicators = Communicator::in_process(placement.hosts.len()).await;
         let placement = Arc::new(placement);
         let start = |communicator| {
             let saved = from.map(|saved| Checkpoint::unguarded(saved.record.step, saved.chunks.clone()));

@@ -1,5 +1,9 @@
 //! Where a group is cut into pipeline stages changes no bit, and hosts with only some layers are still checked.
 
+use std::time::Duration;
+
+use tokio::sync::watch;
+use trimtab_job::placement::Pipeline;
 use trimtab_numerics::Random;
 
 use super::cross_check::ALWAYS_WRONG;
@@ -86,4 +90,36 @@ async fn a_host_that_is_always_wrong_is_named_even_if_no_other_has_its_layers() 
             "{error:?}"
         );
     }
+}
+
+/// The head costs as much as the layer, so the cut lies between them, and the first host needs nothing from the second.
+#[tokio::test(start_paused = true)]
+async fn in_an_evaluation_no_stage_runs_far_ahead_of_the_next() {
+    let is_cut_at_the_head = |fixture: &Fixture| {
+        let pipeline = Pipeline::new(&fixture.job.description(), &[1.0; 2], 2);
+        [0, 1].map(|layer| pipeline.positions(layer)) == [0..1, 1..2]
+    };
+    let of_width = |width| {
+        let keys =
+            ["model.layers=1", "parallelism.microbatch_tokens=12", "parallelism.microbatches_in_flight=2"];
+        in_pipelines(&[&keys[..], &[&format!("model.expert_width={width}")]].concat(), 2, 2)
+    };
+    let mut cluster = (10..40).map(of_width).find(is_cut_at_the_head).unwrap().start(2, 0, None).await;
+    let sequences_read = &[0, 1].map(|_| watch::Sender::new(0));
+    let evaluate = async |trainer: &mut Trainer| {
+        let (peers, rank) = (trainer.peers.next_pass(), trainer.context.rank);
+        let read = |_| {
+            sequences_read[rank].send_modify(|count| *count += 1);
+            trainer.batches.read(1, 0)
+        };
+        let mut of_the_head = sequences_read[1].subscribe();
+        tokio::select! {
+            _ = trainer.pass(peers, trainer.layout.for_evaluation(500), &read, pass::Purpose::default()) => {}
+            _ = of_the_head.wait_for(|&count| count >= 10), if rank == 1 => {}
+            () = tokio::time::sleep(Duration::from_secs(60)) => {}
+        }
+    };
+    join_all(cluster.trainers.iter_mut().map(evaluate)).await;
+    let [first, last] = sequences_read.each_ref().map(|count| *count.borrow());
+    assert!((10..100).contains(&last) && first <= last + 2, "{first} and {last}");
 }

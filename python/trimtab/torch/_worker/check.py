@@ -18,22 +18,23 @@ from __future__ import annotations
 import contextlib
 import itertools
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
+from torch.utils._python_dispatch import _disable_current_modes
 
 from .._arguments import with_python_keys
 from .._experts import Experts, UnsupportedModel
-from .._layers import StackedLayer
+from .._layers import StackedLayer, Weight
 from .._model import IGNORED_TARGET, Model
 from .._reporting import Report, reporting_to
 from .._seeds import seed, seeded
 from .._trace import Attributes
 from . import experts
 from .guard import TRIAL_STEPS, TrialGuard
-from .marks import SHARED, Marker, changed, scripted_values
+from .marks import SHARED, Marker, changed, scripted_values, touched
 from .optimizers import Chunk
 from .own_optimizer import OwnOptimizer, Rate
 from .reference import UNIT, Halves, Outcome, Reference, WithoutRandomness
@@ -178,6 +179,7 @@ class _Comparison:
         self.batches, self.step = itertools.count(), 1
         # Terms of `add_loss` that are not a mean over tokens, and so differ between a chunk and the whole batch.
         self.terms_of_chunks: list[str] = []
+        self.layers_with_harmless_hooks: set[int] = set()
         self.sequences = [min(2, worker.job["chunk_sequences"]), 1]
 
     def fit(self, values: int) -> list[str]:
@@ -469,7 +471,7 @@ class _Comparison:
                 for factor in _FACTORS:
                     scale([it for it in scaled if id(it[2]) in values], factor)
                     given = marker.globals()
-                    self._run_alone(is_guarded=False)
+                    self._run_unguarded()
                     values -= {id(now[it][0]) for it in names.intersection(changed(given, marker.globals()))}
                     as_left.restore()
                 return [it for it in scaled if id(it[2]) not in values]
@@ -515,20 +517,10 @@ class _Comparison:
                         "Let it depend on the weights, their gradients and `optimizer.state` alone"
                     )
 
-    def _refuse_variables_of_experts(self) -> None:
-        """Experts do not see what a pass assigns. The guard names such a variable, once a pass has run to its end."""
-        assert isinstance(self.worker.guard, TrialGuard)
-        try:
-            self._run_alone(is_guarded=True)
-            self.worker.guard.finish()
-        except UnsupportedModel as refusal:
-            if str(refusal).startswith(SHARED):
-                raise
-
-    def _run_alone(self, is_guarded: bool) -> None:
+    def _run_unguarded(self) -> None:
         inputs_BS, targets_BS = (it[:1] for it in self._batch())
         this = self.worker.start_pass(UNIT, self.step, inputs_BS, targets_BS, True, WithoutRandomness(self.halves))
-        this.is_guarded, this.is_silent = is_guarded, True
+        this.is_guarded, this.is_silent = False, True
         take, self.worker.take_gradient = self.worker.take_gradient, lambda *_: None
         try:
             self.worker.run_without_host(this)
@@ -659,8 +651,6 @@ class _Comparison:
         if isinstance(first, _RuinedByRounding):
             with _refusing(when):
                 raise first
-        if isinstance(first, _ExpertsDiffer):
-            self._refuse_variables_of_experts()
         self._refuse_views(is_training)
         with contextlib.suppress(AssertionError, LookupError, RuntimeError, TypeError, ValueError):
             self._refuse_reading_bias(self.step, metrics_alone=False)
@@ -692,9 +682,11 @@ class _Comparison:
         self.plain.module.zero_grad()
         self.gradients.clear()
         parts = [(inputs_BS, targets_BS)] if is_whole else chunks
+        variables = Marker(self.plain).globals()
         expected = _joined(
             [self.reference.run(self.step, *it, is_training, targets_BS.numel()) for it in parts]
         )
+        self.worker.guard.renews_variables |= bool(touched(variables, Marker(self.plain).globals()))
         scale = 1.0 if self.halves.round else _LOSS_SCALE
         self._run_adapted(chunks, expected, is_training, scale)
         trained = [it for it in self.plain.named.values() if it.requires_grad and is_training]
@@ -858,26 +850,41 @@ class _Comparison:
 
     def _each_expert(
         self, layer: int, is_training: bool, chosen_TK: Tensor
-    ) -> Iterator[tuple[int, Tensor, Tensor]]:
+    ) -> Iterator[tuple[int, Callable[[], None], Tensor, Tensor]]:
         guard, module = self.worker.guard, self.model.layers[layer].module
         assert isinstance(guard, TrialGuard)
         self.worker.prepare_experts(is_training)
         forbidden = {
             it.untyped_storage().data_ptr(): name for name, it in self.model.dense.items() if it.numel()
         }
+
+        @contextlib.contextmanager
+        def observed(one: nn.Module) -> Iterator[Callable[[], None]]:
+            def begin_backward() -> None:
+                # The variables that this changes are not the expert's doing.
+                with _disable_current_modes():
+                    observing.close()
+                    give_backward_variables()
+                    observing.enter_context(guard.observing_experts(one))
+
+            variables = self.worker.expert_variables.given(self.step, is_training, layer, self.seq_len)
+            with variables as give_backward_variables, contextlib.ExitStack() as observing:
+                observing.enter_context(guard.observing_experts(one))
+                yield begin_backward
+
         for expert in sorted(set(chosen_TK.flatten().tolist())):
             for weight in self.model.layers[layer].weights(expert):
                 weight.value.data = weight.part_of(self.twins[weight.source].detach())
-            seed(UNIT)
-            one = module[expert] if isinstance(module, Experts) else module
-            with guard.observing_experts(one), WithoutRandomness(self.halves, forbidden):
-                yield expert, *torch.where(chosen_TK == expert)  # type: ignore[misc]
+            with observed(module[expert] if isinstance(module, Experts) else module) as begin_backward:
+                seed(UNIT)
+                with WithoutRandomness(self.halves, forbidden):
+                    yield expert, begin_backward, *torch.where(chosen_TK == expert)  # type: ignore[misc]
 
     def _experts_forward(
         self, layer: int, is_training: bool, rows_TD: Tensor, gates_TK: Tensor, chosen_TK: Tensor
     ) -> Tensor:
         outputs_TD = torch.zeros_like(rows_TD)
-        for expert, tokens, choices in self._each_expert(layer, is_training, chosen_TK):
+        for expert, _, tokens, choices in self._each_expert(layer, is_training, chosen_TK):
             outputs_RD = experts.forward(self.model.layers[layer], expert, rows_TD[tokens])
             outputs_TD.index_add_(0, tokens, outputs_RD * gates_TK[tokens, choices, None])
         return outputs_TD
@@ -886,7 +893,7 @@ class _Comparison:
         self, layer: int, rows_TD: Tensor, gates_TK: Tensor, chosen_TK: Tensor, d_outputs_TD: Tensor
     ) -> tuple[Tensor, ...]:
         d_rows_TD, d_gates_TK = torch.zeros_like(rows_TD), torch.zeros_like(gates_TK)
-        for expert, tokens, choices in self._each_expert(layer, True, chosen_TK):
+        for expert, begin_backward, tokens, choices in self._each_expert(layer, True, chosen_TK):
             with reporting_to(Report(self.step)) as of_hooks:
                 d_rows_RD, d_gates_TK[tokens, choices], gradients = experts.backward(
                     self.model.layers[layer],
@@ -894,17 +901,40 @@ class _Comparison:
                     rows_TD[tokens],
                     gates_TK[tokens, choices],
                     d_outputs_TD[tokens],
+                    begin_backward,
                 )
             if self.is_new and of_hooks.asked_for_step:
-                raise UnsupportedModel(
-                    f"a hook on a weight of {self.model.layers[layer].path} uses current_step(). It runs with the experts, "
-                    "which are not told the step; apply that schedule in your own optimizer"
-                )
+                self._refuse_hooks_with_schedules(layer)
             d_rows_TD.index_add_(0, tokens, d_rows_RD)
             for weight in self.model.layers[layer].weights(expert):
                 if weight.value in gradients:
                     self._add_gradient(weight.source, weight.row, gradients[weight.value])
         return d_rows_TD, d_gates_TK, torch.zeros(self.model.experts)
+
+    def _refuse_hooks_with_schedules(self, layer: int) -> None:
+        """A hook on stacked experts may ask for the step if it gives the same in each. The hosts of earlier releases tell it 0."""
+        it, steps = self.model.layers[layer], self.worker.job["steps"]
+        if layer in self.layers_with_harmless_hooks:
+            return
+
+        def is_harmless(weight: Weight) -> bool:
+            def hooked(step: int) -> Tensor:
+                with reporting_to(Report(step)), contextlib.redirect_stdout(None), seeded(UNIT):
+                    return experts.hooked(weight, torch.linspace(-1, 1, weight.value.numel()).view_as(weight.value))
+
+            count = min(_STEPS_REHEARSED, max(TRIAL_STEPS, _VALUES_MAX // weight.source.numel()))
+            tried, wanted = {*range(1, min(steps, count)), *range(steps, 0, -(steps // count + 1))}, hooked(0)
+            return all(torch.equal(hooked(step), wanted) for step in tried)
+
+        with contextlib.suppress(ArithmeticError):
+            if isinstance(it, StackedLayer) and all(is_harmless(w) for w in it.weights(0) if w.source._backward_hooks):
+                self.layers_with_harmless_hooks.add(layer)
+                self.worker.guard.hooks_ask_for_step = True
+                return
+        raise UnsupportedModel(
+            f"a hook on a weight of {it.path} uses current_step(). It runs with the experts, whose gradients must not depend "
+            "on the step; apply that schedule in your own optimizer"
+        )
 
     def _add_gradient(self, weight: Tensor, row: int | slice | None, gradient: Tensor) -> None:
         if (twin := self.twins[weight]).requires_grad:

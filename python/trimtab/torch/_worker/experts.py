@@ -35,7 +35,12 @@ def forward(layer: Layer, number: int, inputs_RD: Tensor) -> Tensor:
 
 
 def backward(
-    layer: Layer, number: int, inputs_RD: Tensor, gates_R: Tensor, d_outputs_RD: Tensor
+    layer: Layer,
+    number: int,
+    inputs_RD: Tensor,
+    gates_R: Tensor,
+    d_outputs_RD: Tensor,
+    begin_backward: Callable[[], None] = lambda: None,
 ) -> tuple[Tensor, Tensor, dict[Tensor, Tensor]]:
     """The gradients of `gate * expert(input)`: of the inputs, of the gates, and of the `value` of each weight it uses."""
     rows, weights = len(inputs_RD), [it for it in layer.weights(number) if it.value.requires_grad]
@@ -64,6 +69,7 @@ def backward(
             d_gates_R = (gated.detach() * d_gated).sum(1)
             # An expert that returns a constant is in no graph.
             gated = gated if gated.requires_grad else gated.detach().requires_grad_()
+        begin_backward()
         # In plain PyTorch, a stacked tensor gets a gradient as a whole.
         d_inputs_RD, *rest = torch.autograd.grad(
             gated,
@@ -76,7 +82,7 @@ def backward(
     return (
         (torch.zeros_like(inputs_RD) if d_inputs_RD is None else d_inputs_RD)[:rows],
         d_gates_R[:rows],
-        {it.value: _hooked(it, gradients[it.value]) for it in weights if it.value in gradients},
+        {it.value: hooked(it, gradients[it.value]) for it in weights if it.value in gradients},
     )
 
 
@@ -92,7 +98,7 @@ def rounded(rows_RD: Tensor, precision: str) -> Tensor:
     return torch.cat(runs, 1)
 
 
-def _hooked(weight: Weight, gradient: Tensor) -> Tensor:
+def hooked(weight: Weight, gradient: Tensor) -> Tensor:
     """Applies the hooks of a stacked parameter, which autograd has not seen. They are how one expert is frozen."""
     hooks: dict[int, Callable[[Tensor], Tensor | None]] = weight.source._backward_hooks or {}
     if weight.row is None or not hooks:

@@ -22,6 +22,7 @@ import functools
 import inspect
 import itertools
 import json
+import math
 import re
 import signal
 import sys
@@ -46,6 +47,8 @@ from .marks import BOOKKEEPING, CLOSURE, GLOBAL, OF_EVERY_MODULE, SHARED, Marks,
 TRIAL_STEPS = 3
 # Of each layer. Looking at all attributes of all experts would take the trial minutes.
 _EXPERTS_OBSERVED_MAX = 16
+# Of an array that no trial has seen passes write to. It is copied in every turn.
+_VALUES_COPIED_MAX = 1 << 16
 _SA_SIGINFO = 4
 
 _ABSENT = object()
@@ -137,14 +140,17 @@ class Guard:
 
     Attributes:
         has_schedule: Whether the trial saw a pass ask for the step.
+        renews_variables: Whether passes may assign a global variable or a closure's.
         unjudged_since: For each kind of `unjudged` change that this worker has seen, the first one's name and step.
         mixes_masks: Whether the trial saw a sequence's loss change with the others' masks. Only chat data has any.
         constants: The dense tensors that nothing trains, and whose values as built the trial found in a cache or a view.
         watches_views: Whether a view that only some steps read stops the job. An earlier version's job goes on as it was.
+        tries_large_batches: Likewise, whether the checks on real tokens do, beyond two short sequences.
+        hooks_ask_for_step: Whether the trial saw a hook on an expert's weight do so.
     """
 
     def __init__(self, model: Model, observed: str | None) -> None:
-        self._model, self._marker = model, Marker(model)
+        self._model, self._marker, self._had_trial = model, Marker(model), bool(observed)
         self._prefixes = {it: f"{path}{'.' * bool(path)}" for path, it in model.module.named_modules()}
         self._members = self._find_members()
         self._cached: set[str] = set()
@@ -160,6 +166,7 @@ class Guard:
         self._tried: tuple[tuple[int, bool], set[str]] = (0, True), set()
         self.unjudged_since: dict[str, tuple[str, int]] = {}
         self._adopt(json.loads(observed or "{}"))
+        self.renews_variables = not observed or any(it.startswith(SHARED) for it in self._renewed[False])
         outside = self._marker.global_containers() + self._marker.containers(self._prefixes) if observed else []
         self._trial_saw_all = self._marker.sees_methods and not any(isinstance(it, ScriptedAttributes) for it in outside)
         values = self._all_values() if observed else {}
@@ -189,6 +196,8 @@ class Guard:
         self.mixes_masks: bool = observed.get("mixes_masks", False)
         self.constants: set[str] = set(observed.get("constants", ()))
         self.watches_views: bool = observed.get("watches_views", False)
+        self.tries_large_batches: bool = observed.get("tries_large_batches", False)
+        self.hooks_ask_for_step: bool = observed.get("hooks_ask_for_step", False)
 
     def containers(self, modules: Iterable[nn.Module]) -> list[Any]:
         """Those within the modules' attributes that each pass has for itself."""
@@ -230,12 +239,20 @@ class Guard:
 
     def writable_arrays(self, beginning: Beginning) -> list[Any]:
         """The tensors and arrays that passes share, and that one which has begun may write to."""
+        if not self._had_trial:
+            return self.small_arrays()
         renewed = self._renewed[beginning.is_training]
         return [
             it
             for name, (it, _) in beginning.attributes.items()
             if isinstance(it, Tensor | numpy.ndarray) and name.startswith(SHARED) and _pattern(name) in renewed
         ]
+
+    def small_arrays(self) -> list[Any]:
+        """The tensors and arrays that passes share at present, and that are quick to copy."""
+        arrays: Iterable[Any] = (it for it, _ in self._marker.globals().values() if type(it) in (Tensor, numpy.ndarray))
+        of_host = set(map(id, self._model.dense.values()))
+        return [it for it in arrays if math.prod(it.shape) <= _VALUES_COPIED_MAX and id(it) not in of_host]
 
     def end(self, beginning: Beginning, asked_for_step: bool) -> None:
         self._judge_tensors(beginning)
@@ -273,10 +290,10 @@ class Guard:
                 if own[_AS_COMPUTED + name] != self._mark_whole(own[name]):
                     yield prefix + name, own[name]
 
-    def switched(self, beginning: Beginning, layer: Layer, has_one_mode: bool) -> list[str]:
+    def switched(self, beginning: Beginning, layer: Layer, has_one_mode: bool, of_experts: Marks | None) -> list[str]:
         """The variables, and the watched attributes of a layer's experts, that are not as the pass found them, though it may put them back.
 
-        Without `has_one_mode`, passes in another mode have taken turns with it.
+        Without `has_one_mode`, passes in another mode have taken turns with it. If the experts get variables `of_experts`, those are compared instead.
         """
         if layer not in self._read_in:
             modules = set(layer.module.modules())
@@ -286,8 +303,11 @@ class Guard:
         renewed = self._renewed[beginning.is_training]
         names = changed(before, now)
         names = [it for it in names if (has_one_mode if it.endswith(".training") else _pattern(it) not in renewed)]
-        shared = {name: it for name, it in beginning.attributes.items() if name.startswith(SHARED)}
-        return names + sorted({_pattern(it) for it in changed(shared, self._marker.marks(self._watched_variables()))})
+        shared = of_experts or {name: it for name, it in beginning.attributes.items() if name.startswith(SHARED)}
+        return names + sorted({_pattern(it) for it in changed(shared, self.variables())})
+
+    def variables(self) -> Marks:
+        return self._marker.marks(self._watched_variables())
 
     def first_of_their_step(self, beginning: Beginning) -> list[str]:
         """The kinds of `unjudged` change, of this pass or an earlier one, that have not been given for its step."""
@@ -374,6 +394,7 @@ class Guard:
             )
 
     def _judge(self, beginning: Beginning, changes: list[str]) -> None:
+        """Fails unless passes make all of them anew."""
         for name in changes:
             if _pattern(name) not in self._renewed[beginning.is_training]:
                 raise UnsupportedModel(
@@ -520,6 +541,7 @@ class TrialGuard(Guard):
         self._judge_tensors(beginning)
         before, after = beginning.attributes, self._attributes()
         renewed = touched(before, after) | {it for it in before | after if _owner(it) in beginning.assigned}
+        self.renews_variables |= any(it.startswith(SHARED) for it in renewed)
         self._ended.append((beginning, changed(before, after), set(map(_pattern, renewed))))
         beginning.attributes = beginning.buffers = {}
 
@@ -562,6 +584,8 @@ class TrialGuard(Guard):
             "sees_methods": True,
             "constants": sorted(self.constants),
             "watches_views": self.has_schedule,
+            "tries_large_batches": True,
+            "hooks_ask_for_step": self.hooks_ask_for_step,
             "bears": sorted(self.bears),
             # Only an offer. See `JobSpec::accept_running_as_written` in crates/job/src/own_model.rs.
             "may_run_as_written": True,

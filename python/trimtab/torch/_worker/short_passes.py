@@ -16,7 +16,7 @@ import collections
 import contextlib
 import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import torch
@@ -28,32 +28,38 @@ from .._layers import Layer, ListedLayer, StackedLayer
 from .._seeds import all_seeded, seeded
 from .._trace import Attributes
 from . import experts
-from .marks import SHARED, Marker
+from .marks import Marker
+from .passes import Answers
 from .reference import UNIT, Halves, WithoutRandomness
 
 if TYPE_CHECKING:
     from .worker import Suspended, Worker
 
-_ATTEMPTS = 8
+ATTEMPTS = 8
 # Relative to a tensor's norm: in float32, and if anything is computed in 16 bits. Trained weights magnify rounding more
 # than the trial's do.
-_TOLERANCES = {"forward": (1e-3, 3e-2), "gradient": (1e-2, 0.15)}
+TOLERANCES = {"forward": (1e-3, 3e-2), "gradient": (1e-2, 0.15)}
 # Of each weight's gradient. All of them would take as much memory as the dense weights.
 _VALUES_COMPARED = 4096
 # How many experts of each layer are tried after a change, beside one of each class. Later steps try the others in turn.
-_EXPERTS_TRIED = 16
+EXPERTS_TRIED = 16
 _ROWS_TRIED = 4
+_SAMPLED_EVERY = 100
+# About what such a batch may hold at once, if it has more tokens than a token chunk.
+_LARGE_BATCH_VALUES = 1 << 22
 
 _Values = dict[str, Tensor]
 # By name, the values of each token or sequence, and samples of the gradients.
 _Outcome = tuple[_Values, _Values]
+# As `LayerVariables.given`.
+_Given = Callable[[], contextlib.AbstractContextManager[Callable[[], None]]]
 
 
 def refuse_mixing(worker: Worker, step: int, is_training: bool, text_BS: Tensor | None = None) -> None:
     """Fails unless two sequences give the same together as one by one. They are cut from `text_BS`, or are random."""
-    with _leaving_nothing(worker):
+    with leaving_nothing(worker):
         difference = _lasting_difference(worker, step, is_training, text_BS)
-        if difference and _varies(worker, step, is_training, _tokens(worker, step, 0, text_BS)):
+        if difference and _varies(worker, step, is_training, short_tokens(worker, step, 0, text_BS)):
             raise UnsupportedModel(
                 f"the model is not reproducible: in step {step}, the same input gave two different results. It may draw "
                 "randomness only from torch's own generator, and must not depend on the time, the process or earlier calls"
@@ -64,6 +70,44 @@ def refuse_mixing(worker: Worker, step: int, is_training: bool, text_BS: Tensor 
             f"is not linear in the gradient: {difference} if a batch is cut into chunks. A host sees only some "
             "sequences. For a term over the batch, use trimtab.torch.add_loss"
         )
+
+
+def is_sampled(step: int) -> bool:
+    """Whether the step gets the checks that take too long for all."""
+    return step.bit_count() == 1 or step % _SAMPLED_EVERY == 0
+
+
+def mixes_sequences(step: int, is_training: bool, evidence: str) -> UnsupportedModel:
+    return UnsupportedModel(
+        f"the model or its loss mixes sequences in {'' if is_training else 'the evaluation after '}step {step}: "
+        f"{evidence}. A host sees only some sequences. For a term over the batch, use trimtab.torch.add_loss"
+    )
+
+
+def refuse_mixing_among_many(worker: Worker, step: int, is_training: bool, text_BS: Tensor) -> None:
+    """Fails unless a short sequence of `text_BS` gives the same alone as among up to a step's number of them."""
+    model, length = worker.model, worker.job["trial_seq_len"]
+    tokens = max(text_BS.numel(), _LARGE_BATCH_VALUES // (model.vocab + 16 * model.hidden))
+    count = min(worker.job["sequences"], tokens // length)
+    if count <= 2:
+        return
+
+    def difference(attempt: int, halves: Halves | None) -> str | None:
+        tokens_BS, at = short_tokens(worker, step, attempt, text_BS, count), -1 - attempt % 2
+        choices: dict[int, Tensor] = {}
+        run = functools.partial(run_dense, worker, step, is_training, halves=halves, is_forward_only=True)
+        among = {name: it.chunk(count)[at] for name, it in run(tokens_BS, choices)[0].items()}
+        alone = run(tokens_BS[at, None], {layer: it.chunk(count)[at] for layer, it in choices.items()})
+        return _first_difference(alone, (among, {}), rounds=False)
+
+    found = None
+    # A model need not accept more sequences than a token chunk has, or run without gradients.
+    with contextlib.suppress(Exception), leaving_nothing(worker):
+        halves = Halves(are_widened=True)
+        if difference(0, None) and all(difference(it, halves) for it in range(1, ATTEMPTS)):
+            found = difference(0, halves)
+    if found:
+        raise mixes_sequences(step, is_training, f"{found} if a sequence is one of {count}")
 
 
 def refuse_reading(worker: Worker, step: int, names: list[str], since: int, left: Attributes | None = None) -> None:
@@ -80,26 +124,25 @@ def refuse_reading(worker: Worker, step: int, names: list[str], since: int, left
             "in every pass, from trimtab.torch.current_step()"
         )
 
-    tokens_BS, last = _tokens(worker, step, 0)[:1], worker.job["steps"]
+    tokens_BS, last = short_tokens(worker, step, 0)[:1], worker.job["steps"]
     steps = {step + 1, step + 2, last} if step == since else {step, step + 1}
     later = [(it, True) for it in sorted(steps) if since < it <= last]
     for at, is_training in [*later, (last if step == since else step, False)]:
         choices: dict[int, Tensor] = {}
-        with _leaving_nothing(worker):
+        with leaving_nothing(worker):
             carried = left if (at == step + 1 if is_training else step == last) else None
-            wanted = _run(worker, at, is_training, tokens_BS, choices, None, is_guarded=True, left=carried)
-        with _leaving_nothing(worker, is_as_built=True):
-            found = _run(worker, at, is_training, tokens_BS, choices, None, is_guarded=True)
+            wanted = run_dense(worker, at, is_training, tokens_BS, choices, None, is_guarded=True, left=carried)
+        with leaving_nothing(worker, is_as_built=True):
+            found = run_dense(worker, at, is_training, tokens_BS, choices, None, is_guarded=True)
         if _first_difference(found, wanted, rounds=False):
             refuse(f"{'step' if is_training else 'the evaluation after step'} {at}")
     for is_training in (True, False):
         outcomes = []
         for is_as_built in (True, False):
-            with _leaving_nothing(worker, is_as_built), worker.trying_experts(is_training, is_as_built):
-                outcomes.append(_run_experts(worker, step, is_training, _EXPERTS_TRIED if step == since else 1))
-        for name, it in outcomes[1].items():
-            if any(_compare(name, *pair, "forward", False) for pair in zip(outcomes[0].get(name, ()), it)):
-                refuse(name)
+            with leaving_nothing(worker, is_as_built), worker.trying_experts(is_training, is_as_built):
+                outcomes.append(run_experts(worker, step, is_training, EXPERTS_TRIED if step == since else 1))
+        for name in differing_experts(*outcomes):
+            refuse(name)
 
 
 def refuse_other_calls(worker: Worker, ended: Suspended) -> None:
@@ -115,10 +158,10 @@ def refuse_other_calls(worker: Worker, ended: Suspended) -> None:
         try:
             for layer, call in each.items():
                 layer.call = call
-            with _leaving_nothing(worker), worker.trying_experts(is_training, is_as_built=False):
+            with leaving_nothing(worker), worker.trying_experts(is_training, is_as_built=False):
                 # An argument that differs in every step must not take long.
-                count = _EXPERTS_TRIED if len(tried) < _EXPERTS_TRIED else 1
-                outcomes.append(_run_experts(worker, step, is_training, count))
+                count = EXPERTS_TRIED if len(tried) < EXPERTS_TRIED else 1
+                outcomes.append(run_experts(worker, step, is_training, count))
         finally:
             for layer, call in as_built.items():
                 layer.call = call
@@ -127,44 +170,28 @@ def refuse_other_calls(worker: Worker, ended: Suspended) -> None:
         for layer in calls
         for number in set(range(layer.count)).difference(ended.choices_of_calls[layer].flatten().tolist())
     }
-    for name, it in outcomes[1].items():
-        if any(_compare(name, *pair, "forward", False) for pair in zip(outcomes[0][name], it)):
-            if name in idle:
-                # The arguments may say to skip it. They are tried again with a pass that makes other choices.
-                key = hash((key, name))
-                continue
-            raise UnsupportedModel(
-                f"{name} depends on an argument besides its rows, choices and gates, which is another in "
-                f"{'' if is_training else 'the evaluation after '}step {step} than when the model was built. Experts run "
-                "apart from the pass, and always get the first. Apply a schedule to their rows or gates, and let them "
-                "read `self.training` themselves"
-            )
+    for name in differing_experts(*outcomes):
+        if name in idle:
+            # The arguments may say to skip it. They are tried again with a pass that makes other choices.
+            key = hash((key, name))
+            continue
+        raise UnsupportedModel(
+            f"{name} depends on an argument besides its rows, choices and gates, which is another in "
+            f"{'' if is_training else 'the evaluation after '}step {step} than when the model was built. Experts run "
+            "apart from the pass, and always get the first. Apply a schedule to their rows or gates, and let them "
+            "read `self.training` themselves"
+        )
     tried.append(key)
-
-
-def refuse_switching(worker: Worker, step: int, is_training: bool, names: list[str]) -> None:
-    """Fails if the experts compute otherwise with the present attributes and variables than with those of a new worker."""
-    changed = names[0] if names[0].startswith(SHARED) else f"the attribute {names[0]}"
-    outcomes = []
-    for is_as_built in (False, True):
-        with _leaving_nothing(worker, is_as_built), worker.trying_experts(is_training, is_as_built, is_suspended=True):
-            outcomes.append(_run_experts(worker, step, is_training, _EXPERTS_TRIED))
-    for name, it in outcomes[1].items():
-        if any(_compare(name, *pair, "forward", False) for pair in zip(outcomes[0][name], it)):
-            raise UnsupportedModel(
-                f"{changed} is changed around its layer's call in step {step}, and {name} depends on "
-                "that. Experts run apart from the pass, perhaps on another host; apply a schedule to their rows or gates"
-            )
 
 
 def refuse_views(worker: Worker, step: int, is_training: bool, text_BS: Tensor) -> None:
     """Fails if a pass of this step depends on the memory that a trained weight had when the model was built."""
-    tokens_BS, choices = _tokens(worker, step, 0, text_BS)[:1], dict[int, Tensor]()
+    tokens_BS, choices = short_tokens(worker, step, 0, text_BS)[:1], dict[int, Tensor]()
 
     def values(disturbed: list[Tensor]) -> _Values:
         metrics: dict[str, float] = {}
-        with disturbing(disturbed), _leaving_nothing(worker):
-            forward, gradients = _run(worker, step, is_training, tokens_BS, choices, None, metrics=metrics)
+        with disturbing(disturbed), leaving_nothing(worker):
+            forward, gradients = run_dense(worker, step, is_training, tokens_BS, choices, None, metrics=metrics)
         found = forward | gradients | {name: torch.tensor(it) for name, it in metrics.items()}
         return {name: it.nan_to_num() for name, it in found.items()}
 
@@ -206,13 +233,19 @@ def disturb(memory: Tensor) -> None:
     memory.add_(torch.arange(1.0, memory.numel() + 1).sin_().view(memory.shape))
 
 
-def _run_experts(worker: Worker, step: int, is_training: bool, count: int) -> dict[str, list[Tensor]]:
-    """The outputs and samples of the gradients of some experts. A host has few experts' weights, so they are random."""
+def run_experts(
+    worker: Worker, step: int, is_training: bool, count: int, layers: dict[int, _Given] | None = None
+) -> dict[str, list[Tensor]]:
+    """The outputs and samples of the gradients of some experts. A host has few experts' weights, so they are random.
+
+    By default they are of all layers, and see the present variables.
+    """
     outcome, hidden = {}, worker.model.hidden
     with all_seeded(step):
         rows_RD, d_outputs_RD = torch.randn(2, _ROWS_TRIED, hidden)
         random = functools.cache(lambda shape: torch.randn(shape) / math.sqrt(max((1, *shape))))
-        for layer in worker.model.layers:
+        for at in layers or range(len(worker.model.layers)):
+            layer = worker.model.layers[at]
             listed = layer.module if isinstance(layer, ListedLayer) else ()
             by_classes = {tuple(map(type, it.modules())): number for number, it in enumerate(listed)}
             for number in sorted({*by_classes.values(), *((step + it) % layer.count for it in range(count))}):
@@ -220,11 +253,12 @@ def _run_experts(worker: Worker, step: int, is_training: bool, count: int) -> di
                 try:
                     for weight, _ in weights:
                         weight.data = random(weight.shape)
-                    values = [experts.forward(layer, number, rows_RD.clone())]
-                    if is_training:
-                        batch = rows_RD.clone(), torch.ones(_ROWS_TRIED), d_outputs_RD.clone()
-                        d_rows_RD, _, gradients = experts.backward(layer, number, *batch)
-                        values += [d_rows_RD, *map(sample, gradients.values())]
+                    with layers[at]() if layers else contextlib.nullcontext(lambda: None) as begin_backward:
+                        values = [experts.forward(layer, number, rows_RD.clone())]
+                        if is_training:
+                            batch = rows_RD.clone(), torch.ones(_ROWS_TRIED), d_outputs_RD.clone()
+                            d_rows_RD, _, gradients = experts.backward(layer, number, *batch, begin_backward)
+                            values += [d_rows_RD, *map(sample, gradients.values())]
                 except Exception:
                     # It may reject weights that it would never have. A real call reports any other error.
                     values = []
@@ -233,6 +267,13 @@ def _run_experts(worker: Worker, step: int, is_training: bool, count: int) -> di
                         weight.data = data
                 outcome[_name_of(layer, number)] = values
     return outcome
+
+
+def differing_experts(found: dict[str, list[Tensor]], wanted: dict[str, list[Tensor]]) -> Iterator[str]:
+    """Takes two results of `run_experts`."""
+    for name, it in wanted.items():
+        if any(_compare(name, *pair, "forward", False) for pair in zip(found.get(name, ()), it)):
+            yield name
 
 
 def _name_of(layer: Layer, number: int) -> str:
@@ -244,52 +285,59 @@ def sample(gradient: Tensor) -> Tensor:
     return values[:: len(values) // _VALUES_COMPARED | 1].clone()
 
 
-@contextlib.contextmanager
-def _leaving_nothing(worker: Worker, is_as_built: bool = False) -> Iterator[None]:
-    """With `is_as_built`, what passes share is meanwhile as a new worker has it."""
+def shared_now(worker: Worker) -> list[Any]:
+    """`Worker.shared`, with the containers that passes have added."""
     # Those that have grown large are not found again.
-    containers = {id(it): it for it in (*worker.shared, *Marker(worker.model).global_containers())}
-    shared, take = Attributes((), containers.values()), worker.take_gradient
+    return list({id(it): it for it in (*worker.shared, *Marker(worker.model).global_containers())}.values())
+
+
+@contextlib.contextmanager
+def leaving_nothing(worker: Worker, is_as_built: bool = False) -> Iterator[None]:
+    """With `is_as_built`, what passes share is meanwhile as a new worker has it."""
+    shared, take = Attributes((), shared_now(worker)), worker.take_gradient
     # Autograd takes no notice of `data`, so a suspended pass may have saved the tensor.
     tensors = [(it, it.data, as_built) for it, as_built in worker.guard.written_tensors()]
+    arrays = worker.arrays_as_built.now()
     try:
         for tensor, data, as_built in tensors:
             tensor.data = (as_built if is_as_built else data).clone()
         if is_as_built:
             worker.shared_as_built.restore()
+            worker.arrays_as_built.restore()
         with torch.compiler.set_stance("force_eager"):
             yield
     finally:
         shared.restore()
         for tensor, data, _ in tensors:
             tensor.data = data
+        arrays.restore()
         worker.take_gradient = take
 
 
-def _tokens(worker: Worker, step: int, attempt: int, text_BS: Tensor | None = None) -> Tensor:
+def short_tokens(worker: Worker, step: int, attempt: int, text_BS: Tensor | None = None, count: int = 2) -> Tensor:
     length = worker.job["trial_seq_len"] + 1
     with seeded(step, attempt):
         if text_BS is None:
-            return torch.randint(worker.model.vocab, (2, length))
+            return torch.randint(worker.model.vocab, (count, length))
         # Two sequences from the same place could hide that they are mixed.
-        starts = torch.randint(text_BS.numel(), ()) + torch.tensor([[0], [text_BS.numel() // 2]])
+        starts = torch.randint(text_BS.numel(), ()) + torch.arange(count)[:, None] * text_BS.numel() // count
         return text_BS.flatten()[(starts + torch.arange(length)) % text_BS.numel()]
 
 
 def _varies(worker: Worker, step: int, is_training: bool, tokens_BS: Tensor) -> bool:
-    first, *others = (_run(worker, step, is_training, tokens_BS, {}, None)[0]["the loss"] for _ in range(3))
+    first, *others = (run_dense(worker, step, is_training, tokens_BS, {}, None)[0]["the loss"] for _ in range(3))
     return not all(torch.equal(first.nan_to_num(), it.nan_to_num()) for it in others)
 
 
 def _lasting_difference(worker: Worker, step: int, is_training: bool, text_BS: Tensor | None) -> str | None:
     # Most models neither draw random numbers nor round, and watching every operation takes long.
     if not worker.may_differ_by_chance:
-        if not _difference(worker, step, is_training, _tokens(worker, step, 0, text_BS), None):
+        if not _difference(worker, step, is_training, short_tokens(worker, step, 0, text_BS), None):
             return None
         worker.may_differ_by_chance = True
     halves, difference = Halves(are_widened=True), None
-    for attempt in range(_ATTEMPTS):
-        tokens_BS = _tokens(worker, step, attempt, text_BS)
+    for attempt in range(ATTEMPTS):
+        tokens_BS = short_tokens(worker, step, attempt, text_BS)
         try:
             difference = _difference(worker, step, is_training, tokens_BS, halves)
         except (AssertionError, RuntimeError, TypeError, ValueError):
@@ -307,9 +355,9 @@ def _difference(
 ) -> str | None:
     """Without `halves`, the model runs as it is written."""
     choices: dict[int, Tensor] = {}
-    whole = _run(worker, step, is_training, tokens_BS, choices, halves)
+    whole = run_dense(worker, step, is_training, tokens_BS, choices, halves)
     (first, d_first), (second, d_second) = (
-        _run(worker, step, is_training, it, {at: of.chunk(2)[number] for at, of in choices.items()}, halves)
+        run_dense(worker, step, is_training, it, {at: of.chunk(2)[number] for at, of in choices.items()}, halves)
         for number, it in enumerate(tokens_BS.chunk(2))
     )
     forward = {name: torch.cat([first[name], second[name]]) for name in first}
@@ -338,23 +386,47 @@ def _compare(
     error, size = (found - wanted).norm().item(), max(wanted.norm().item(), floor, 1e-30)
     return (
         f"{name} changes by {error / size:.2%}"
-        if math.inf > error > _TOLERANCES[kind][rounds] * size
+        if math.inf > error > TOLERANCES[kind][rounds] * size
         else None
     )
 
 
-def _run(
+def stops_of(worker: Worker, this: Suspended, answers: Answers) -> Iterator[tuple[str, int, tuple[Tensor, ...]]]:
+    """Runs a whole pass without experts, and makes up what `answers` lacks. It adds its choices to those."""
+    model, (kind, number, tensors) = worker.model, worker.advance(this)
+    while number is not None:
+        first_TX = tensors[0].detach()
+        if kind == "scores":
+            best_TK = model.layers[number].within_groups(first_TX).topk(model.top_k).indices
+            answer = answers.setdefault((kind, number), (best_TK,))
+        elif kind == "rows":
+            # Zeros would hide what is done with the layer's output.
+            answer = answers.get((kind, number)) or (0.5 * first_TX.tanh(),)
+        else:
+            # Any answer that is linear in each token's gradient reaches the hooks before the layer.
+            d_gates_TK = first_TX[:, :1] * torch.linspace(1, -1, model.top_k)
+            answer = 0.125 * first_TX, d_gates_TK, torch.zeros(model.experts)
+        yield kind, number, tensors
+        kind, number, tensors = worker.advance(this, *answer)
+
+
+def run_dense(
     worker: Worker,
     step: int,
     is_training: bool,
-    tokens_BS: Tensor,
+    tokens_BS: Tensor | tuple[Tensor, ...],
     choices: dict[int, Tensor],
     halves: Halves | None,
     is_guarded: bool = False,
     left: Attributes | None = None,
     metrics: dict[str, float] | None = None,
+    is_forward_only: bool = False,
+    unit: int = UNIT,
 ) -> _Outcome:
-    """Adds any `choices` that are missing. It must be guarded unless a real pass of that step has been."""
+    """Takes tokens, or inputs and targets. Adds any `choices` that are missing.
+
+    It must be guarded unless a real pass of that step has been.
+    """
     model, forward, samples = worker.model, _Values(), collections.defaultdict[Tensor, _Values](dict)
 
     def take_gradient(weight: Tensor, first: int, gradient: Tensor) -> None:
@@ -362,27 +434,20 @@ def _run(
 
     worker.take_gradient = take_gradient
     around = WithoutRandomness(halves) if halves else contextlib.nullcontext()
-    batch = tokens_BS[:, :-1].contiguous(), tokens_BS[:, 1:].contiguous()
+    parts = (tokens_BS[:, :-1], tokens_BS[:, 1:]) if isinstance(tokens_BS, Tensor) else tokens_BS
+    batch = parts[0].contiguous(), parts[1].contiguous()
     # A share of zero leaves out the terms of `add_loss`, which may be those of a chunk.
-    this = worker.start_pass(UNIT, step, *batch, is_training, around, target_share=0.0, is_eager=True)
+    this = worker.start_pass(unit, step, *batch, is_training, around, target_share=0.0, is_eager=True, is_forward_only=is_forward_only)
     this.is_silent, this.is_guarded = True, is_guarded
     this.attributes = left or this.attributes
-    kind, number, tensors = worker.advance(this)
-    while number is not None:
-        layer, first_TX = model.layers[number], tensors[0].detach()
+    answers: Answers = {("scores", number): (it,) for number, it in choices.items()}
+    for kind, number, tensors in stops_of(worker, this, answers):
+        path = model.layers[number].path
         if kind == "scores":
-            forward[f"a score for {layer.path}"] = first_TX.clone()
-            answer = [choices.setdefault(number, layer.within_groups(first_TX).topk(model.top_k).indices)]
+            forward[f"a score for {path}"], choices[number] = tensors[0].detach().clone(), answers[kind, number][0]
         elif kind == "rows":
-            forward[f"the input of {layer.path}"] = first_TX.clone()
-            forward[f"a gate of {layer.path}"] = tensors[1].detach().clone()
-            # Zeros would hide what is done with the layer's output.
-            answer = [0.5 * first_TX.tanh()]
-        else:
-            # Any answer that is linear in each token's gradient reaches the hooks before the layer.
-            d_gates_TK = first_TX[:, :1] * torch.linspace(1, -1, model.top_k)
-            answer = [0.125 * first_TX, d_gates_TK, torch.zeros(model.experts)]
-        kind, number, tensors = worker.advance(this, *answer)
+            forward[f"the input of {path}"] = tensors[0].detach().clone()
+            forward[f"a gate of {path}"] = tensors[1].detach().clone()
     forward["the loss"] = this.this.losses
     if metrics is not None:
         metrics.update(this.report.values())

@@ -7,7 +7,7 @@
 from __future__ import annotations
 
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, MutableMapping
 from typing import Any
 
 import numpy
@@ -18,7 +18,26 @@ from .._trace import Attributes
 from .marks import is_of_a_file, is_too_large
 
 
-class _Values(Attributes):
+def without_logs(containers: list[Any]) -> list[Any]:
+    """A log would take ever longer to copy."""
+    return [it for it in containers if not is_too_large(it)]
+
+
+def keeping_names(containers: list[Any]) -> Callable[[], None]:
+    """Returns a function that gives the files among them any present name that they then lack.
+
+    An import or the compiler defines a name only once.
+    """
+    defined = [(it, it.copy()) for it in containers if is_of_a_file(it)]
+
+    def define_again() -> None:
+        for variables, before in defined:
+            variables.update(before | variables)
+
+    return define_again
+
+
+class Values(Attributes):
     """The items of some containers, and the values in some tensors or arrays, which passes may write in place."""
 
     def __init__(self, containers: list[Any], arrays: list[Any]) -> None:
@@ -26,12 +45,25 @@ class _Values(Attributes):
         self._files = list(filter(is_of_a_file, containers))
         self._arrays = [(it, it.detach().clone() if isinstance(it, Tensor) else it.copy()) for it in arrays]
 
+    def now(self) -> Values:
+        """What the same containers and arrays hold at present."""
+        return Values([it for it, _ in self._saved], [it for it, _ in self._arrays])
+
+    def restore_changes(self, since: Values) -> None:
+        """Restores only the items that are other objects than in `since`, and whole lists or sets that have any."""
+        earlier = {id(current): saved for current, saved in since._saved}
+        for current, saved in self._saved:
+            before = earlier[id(current)]
+            if isinstance(current, MutableMapping):
+                current.update({key: it for key, it in saved.items() if before.get(key, before) is not it})
+            elif list(map(id, saved)) != list(map(id, before)):
+                current.clear()
+                (current.update if isinstance(current, set) else current.extend)(saved)
+
     def restore(self) -> None:
-        # An import or the compiler defines a name only once, so none is removed.
-        defined = [(it, it.copy()) for it in self._files]
+        define_again = keeping_names(self._files)
         super().restore()
-        for variables, before in defined:
-            variables.update(before | variables)
+        define_again()
         for current, saved in self._arrays:
             # One that cannot be written to has not changed, but it differs from itself if it holds a NaN.
             with contextlib.suppress(RuntimeError, ValueError):
@@ -45,18 +77,19 @@ class Turns:
     """Those of one pass."""
 
     def __init__(self, containers: list[Any], arrays: list[Any]) -> None:
-        # A log would take ever longer to copy.
-        self._shared = [it for it in containers if not is_too_large(it)], arrays
-        self._own: _Values | None = None
+        self._shared = without_logs(containers), arrays
+        self._own: Values | None = None
 
     @contextlib.contextmanager
     def taking_one(self, has_ended: Callable[[], bool]) -> Iterator[None]:
-        between_passes = _Values(*self._shared)
+        between_passes = Values(*self._shared)
         if self._own:
             self._own.restore()
-        yield
-        if has_ended():
-            self._own = None
-        else:
-            self._own = _Values(*self._shared)
-            between_passes.restore()
+        try:
+            yield
+        finally:
+            if has_ended():
+                self._own = None
+            else:
+                self._own = Values(*self._shared)
+                between_passes.restore()

@@ -33,12 +33,23 @@ from .._seeds import seed
 from .._trace import Attributes, AttributesAndClasses
 from . import experts, swiglu
 from .channel import Channel, GradientWindow, SharedMemory
+from .expert_variables import ExpertVariables
 from .guard import TRIAL_STEPS, Beginning, Guard, TrialGuard, name_writes
 from .optimizers import Chunks
+from .other_calls import answer_another_call
 from .own_optimizer import Rate
-from .passes import HostRuntime, Pass, Stop
-from .short_passes import refuse_mixing, refuse_other_calls, refuse_reading, refuse_switching, refuse_views
-from .turns import Turns
+from .passes import HostRuntime, OtherChoices, Pass, Stop
+from .real_batches import refuse_mixing_in_chunk
+from .short_passes import (
+    is_sampled,
+    refuse_mixing,
+    refuse_mixing_among_many,
+    refuse_other_calls,
+    refuse_reading,
+    refuse_views,
+)
+from .switches import Switches
+from .turns import Turns, Values
 from .vocabulary import is_stock, loss_in_blocks, use_sparse_embedding
 
 # As in crates/model/src/engine.rs.
@@ -87,11 +98,20 @@ class Suspended:
     is_silent: bool = False
     is_guarded: bool = True
     checks_model: bool = False
+    switch: UnsupportedModel | None = None
     weights: int = 0
     modes_set: int = 0
     turns: Turns = dataclasses.field(default_factory=lambda: Turns([], []))
     calls: dict[StackedLayer, Any] = dataclasses.field(default_factory=dict)
     choices_of_calls: dict[StackedLayer, Tensor] = dataclasses.field(default_factory=dict)
+    attempts: dict[StackedLayer, int] = dataclasses.field(default_factory=dict)
+    first_attributes: Attributes | None = None
+
+    def begin_again(self) -> None:
+        """Its thread must have ended."""
+        self.this, self.attributes = Pass(self.this.unit, self.this.work), self.first_attributes or self.attributes
+        for kept in (self.report.metrics, self.report.terms, self.calls, self.choices_of_calls):
+            kept.clear()
 
 
 class Worker:
@@ -103,6 +123,7 @@ class Worker:
         guard: Judges every pass.
         shared: What holds the global variables and those of closures.
         shared_as_built: Those, as a new worker has them.
+        arrays_as_built: Likewise the values of the small tensors and arrays in them.
         calls_tried: Hashes of the latest arguments that `refuse_other_calls` has found harmless.
         may_differ_by_chance: Whether `refuse_mixing` has seen the model as it is written differ from itself.
         swiglu_width: That of all experts, if `swiglu` runs them. Otherwise it is 0.
@@ -144,15 +165,18 @@ class Worker:
         self._attributes_as_built = AttributesAndClasses(self._modules, self._containers)
         self.shared = self.guard.shared_containers(self._modules)
         self.shared_as_built = Attributes((), self.shared)
+        self._arrays = [] if job["is_trial"] else self.guard.small_arrays()
+        self.arrays_as_built = Values([], self._arrays)
         self._of_experts = list(of_experts)
         self._experts_as_built = AttributesAndClasses(self._of_experts, ())
         self._may_mix = not predates_guard(job) and (runs_users_code or self.guard.has_schedule)
         self.may_differ_by_chance = False
         self.calls_tried: collections.deque[int] = collections.deque(maxlen=_CALLS_KEPT)
-        self._experts_are_training, self._modes_set = True, 0
-        self._switches_tried: object = None
+        self._experts_are_training, self.modes_set = True, 0
+        self._switches = Switches(self)
         self._passes: dict[int, Suspended] = {}
         self.swiglu_width = swiglu.width_of(model)
+        self.expert_variables = ExpertVariables(self)
 
     def start_pass(
         self,
@@ -165,6 +189,7 @@ class Worker:
         loss_scale: float = 1.0,
         target_share: float = 1.0,
         is_eager: bool = False,
+        is_forward_only: bool = False,
     ) -> Suspended:
         """`around` is a context manager for the pass's thread."""
         # An evaluation is too rare to repay compiling the model a second time.
@@ -176,7 +201,7 @@ class Worker:
 
         def work(this: Pass) -> None:
             with (
-                torch.set_grad_enabled(is_training),
+                torch.set_grad_enabled(is_training and not is_forward_only),
                 around or contextlib.nullcontext(),
                 self.guard.observing(beginning),
             ):
@@ -184,7 +209,7 @@ class Worker:
                 this.expect_layers(len(self.model.layers))
                 this.losses = losses_BS.detach().double().sum(1)
                 report.is_open = False
-                if is_training:
+                if is_training and not is_forward_only:
                     if losses_BS.detach()[
                         targets_BS == IGNORED_TARGET
                     ].nan_to_num().any() and not predates_guard(self.job):
@@ -213,6 +238,16 @@ class Worker:
 
     def advance(self, suspended: Suspended, *answer: Tensor) -> Stop:
         """Runs a pass to its next stop."""
+        try:
+            return self.advance_once(suspended, *answer)
+        except OtherChoices as error:
+            return answer_another_call(self, suspended, error)
+
+    def advance_once(self, suspended: Suspended, *answer: Tensor) -> Stop:
+        for layer in self.model.layers:
+            if isinstance(layer, StackedLayer):
+                layer.attempt = suspended.attempts.get(layer, 0)
+        suspended.first_attributes = suspended.first_attributes or suspended.attributes
         suspended.attributes.restore()
         self._runtime.sequences = len(suspended.batch[0])
         if suspended.this.stop.kind == "new":
@@ -222,15 +257,19 @@ class Worker:
             self._set_mode(suspended.is_training)
         if suspended.is_guarded and suspended.this.stop.kind == "new":
             self.guard.begin(suspended.beginning)
-            suspended.modes_set = self._modes_set
+            suspended.modes_set = self.modes_set
         if suspended.this.stop.kind == "new":
-            suspended.turns = Turns(self.shared, self.guard.writable_arrays(suspended.beginning))
-        with suspended.turns.taking_one(has_ended=lambda: suspended.this.stop.layer is None):
+            suspended.turns = Turns(self.shared, self.arrays_of(suspended.beginning))
+        with suspended.turns.taking_one(lambda: suspended.this.stop.kind == "done"):
             stop = self._take_turn(suspended, *answer)
         if stop.layer is None and suspended.is_training != self._experts_are_training:
             # It has brought back the global variables that a `train` of the user's had set for its own mode.
             self._set_mode(self._experts_are_training)
         return stop
+
+    def arrays_of(self, beginning: Beginning) -> list[Any]:
+        """The shared tensors and arrays that a pass has for itself."""
+        return list({id(it): it for it in self._arrays + self.guard.writable_arrays(beginning)}.values())
 
     def abandon(self, suspended: Suspended) -> None:
         """The user's code may tidy up as the pass unwinds."""
@@ -249,25 +288,21 @@ class Worker:
             if isinstance(layer, StackedLayer) and layer.given:
                 suspended.calls[layer], layer.given = layer.given, None
                 suspended.choices_of_calls.setdefault(layer, layer.given_choices.clone())
-        if suspended.is_guarded and stop.kind == "rows" and stop.layer is not None and not self.job["is_trial"]:
-            self._try_switches(suspended, stop.layer)
+        if suspended.is_guarded and stop.kind != "scores" and stop.layer is not None and not self.job["is_trial"]:
+            self._switches.judge_stop(suspended, stop.kind, stop.layer)
         if suspended.is_guarded and stop.layer is None:
             self.guard.end(suspended.beginning, suspended.report.asked_for_step)
+            if suspended.switch and not suspended.is_compiled:
+                raise suspended.switch
         suspended.attributes = AttributesAndClasses(self._modules, self._containers)
         return stop
-
-    def _try_switches(self, suspended: Suspended, layer: int) -> None:
-        beginning, has_one_mode = suspended.beginning, suspended.modes_set == self._modes_set
-        names = self.guard.switched(beginning, self.model.layers[layer], has_one_mode)
-        if names and self._switches_tried != (tried := (beginning.step, beginning.is_training, names)):
-            modes_set = self._modes_set
-            refuse_switching(self, beginning.step, beginning.is_training, names)
-            self._switches_tried, self._modes_set = tried, modes_set
 
     def try_what_is_left(self, ended: Suspended) -> None:
         """Fails if later passes depend on something that this one has left behind, and the guard has let pass."""
         step = ended.beginning.step
         refuse_other_calls(self, ended)
+        if ended.switch:
+            self._switches.judge_uncompiled(ended)
         if added := self.guard.first_of_their_kind(ended.beginning.added):
             refuse_reading(self, step, added, step)
         if unjudged := [self.guard.unjudged_since[it] for it in self.guard.first_of_their_step(ended.beginning)]:
@@ -281,7 +316,7 @@ class Worker:
         With `is_suspended`, the modules are as a pass has them at a stop, and only `is_as_built` changes that.
         """
         modules, were_training = self._modules + self._of_experts, self._experts_are_training
-        before = AttributesAndClasses(modules, self.guard.containers(modules))
+        before, modes_set = AttributesAndClasses(modules, self.guard.containers(modules)), self.modes_set
         try:
             if is_as_built:
                 self._experts_as_built.restore()
@@ -292,7 +327,19 @@ class Worker:
             yield
         finally:
             before.restore()
-            self._experts_are_training = were_training
+            self._experts_are_training, self.modes_set = were_training, modes_set
+
+    @contextlib.contextmanager
+    def with_weights_as_built(self) -> Iterator[None]:
+        """The host may have freed the dense weights of the last pass."""
+        before = [it.data for it in self._dense.tensors]
+        try:
+            for weight, initial in zip(self._dense.tensors, self._initial):
+                weight.data = initial.view(weight.shape)
+            yield
+        finally:
+            for weight, data in zip(self._dense.tensors, before):
+                weight.data = data
 
     def prepare_experts(self, is_training: bool) -> None:
         if not is_training == self._experts_are_training == self.model.module.training:
@@ -303,7 +350,7 @@ class Worker:
         with self.guard.keeping_weights(), self.guard.setting_mode():
             self.model.module.train(is_training)
         self._experts_are_training = is_training
-        self._modes_set += 1
+        self.modes_set += 1
 
     def _hand_over_gradient(self, weight: Tensor) -> None:
         gradient, weight.grad = weight.grad, None
@@ -383,14 +430,26 @@ class Worker:
             del self._passes[id]
             self._window.metrics = suspended.report.values()
             self.try_what_is_left(suspended)
-            if suspended.checks_model and self._may_mix:
-                refuse_mixing(self, suspended.beginning.step, suspended.is_training, suspended.batch[0])
-            if suspended.checks_model and self.viewed and self.guard.watches_views:
-                refuse_views(self, suspended.beginning.step, suspended.is_training, suspended.batch[0])
+            self.check_model(suspended)
         elif tensors[0].shape[1] != (self.model.experts if kind == "scores" else self.model.hidden):
             raise UnsupportedModel(f"layer {layer} got {kind} of another width than when the model was built")
         self._buffer.write(*tensors, this.losses)
         return kind if layer is None else {kind: layer}
+
+    def check_model(self, ended: Suspended) -> None:
+        """Tries the model on a pass's tokens. Most checks follow only one pass of each step."""
+        step, is_training, text_BS = ended.beginning.step, ended.is_training, ended.batch[0]
+        if ended.checks_model and self._may_mix:
+            refuse_mixing(self, step, is_training, text_BS)
+        if self._may_mix and self.guard.tries_large_batches and not ended.is_silent:
+            if ended.checks_model:
+                refuse_mixing_among_many(self, step, is_training, text_BS)
+                if ended.is_compiled and (is_sampled(step) or self.guard.has_schedule):
+                    self._switches.judge_uncompiled(ended)
+            if is_sampled(step) and (is_training or ended.checks_model):
+                refuse_mixing_in_chunk(self, ended)
+        if ended.checks_model and self.viewed and self.guard.watches_views:
+            refuse_views(self, step, is_training, text_BS)
 
     def _check_constants(self) -> None:
         """Nothing trains them, so once is enough. Another processor may have rounded them otherwise."""
@@ -416,12 +475,23 @@ class Worker:
         for id in ids:
             self.abandon(self._passes.pop(id))
 
-    def _load_expert(self, layer: int, expert: int, weights: int, unit: int) -> _Flat:
+    @contextlib.contextmanager
+    def _running_expert(
+        self, layer: int, expert: int, weights: int, step: int, unit: int
+    ) -> Iterator[tuple[_Flat, Callable[[], None]]]:
+        """Yields its weights, and a function to call before its backward pass."""
         flat = _Flat(it.value for it in self.model.layers[layer].weights(expert))
         flat.place(self._weights, weights)
-        self.prepare_experts(unit != _EVALUATION_UNIT)
-        seed(unit)
-        return flat
+        self.prepare_experts(is_training := unit != _EVALUATION_UNIT)
+        # The self-test's pass may be short, and stays at the layer's call for both of the expert's passes.
+        is_self_test = step == _SELF_TEST_STEP
+        seq_len = self.job["trial_seq_len" if is_self_test and not self.job["compile"] else "seq_len"]
+        with (
+            self.expert_variables.given(max(step, 1), is_training, layer, seq_len) as begin_backward,
+            reporting_to(Report(max(step, 1))) if self.guard.hooks_ask_for_step else contextlib.nullcontext(),
+        ):
+            seed(unit)
+            yield flat, (lambda: None) if is_self_test else begin_backward
 
     def _swiglu_weights(self, start: int) -> tuple[Tensor, Tensor]:
         width, hidden = self.swiglu_width, self.model.hidden
@@ -456,21 +526,22 @@ class Worker:
                 self._window.trained.add((0, number))
                 self._window.add(offset, gradient)
 
-    def _expert_forward(self, layer: int, expert: int, weights: int, unit: int, rows: int, kept: int) -> None:
+    def _expert_forward(self, layer: int, expert: int, weights: int, step: int, unit: int, rows: int, kept: int) -> None:
         if self.swiglu_width:
             return self._swiglu_forward(weights, rows, kept)
-        self._load_expert(layer, expert, weights, unit)
         (rows_RD,) = self._buffer.arrays((rows, self.model.hidden))
-        rows_RD.copy_(experts.forward(self.model.layers[layer], expert, rows_RD))
+        with self._running_expert(layer, expert, weights, step, unit):
+            rows_RD.copy_(experts.forward(self.model.layers[layer], expert, rows_RD))
 
-    def _expert_backward(self, layer: int, expert: int, weights: int, unit: int, rows: int, kept: int) -> None:
+    def _expert_backward(self, layer: int, expert: int, weights: int, step: int, unit: int, rows: int, kept: int) -> None:
         if self.swiglu_width:
             return self._swiglu_backward(weights, rows, kept)
-        flat, shape = self._load_expert(layer, expert, weights, unit), (rows, self.model.hidden)
+        shape = rows, self.model.hidden
         d_rows_RD, gates_R, inputs_RD = self._buffer.arrays(shape, (rows,), shape)
-        d_inputs_RD, d_gates_R, gradients = experts.backward(
-            self.model.layers[layer], expert, inputs_RD, gates_R, d_rows_RD
-        )
+        with self._running_expert(layer, expert, weights, step, unit) as (flat, begin_backward):
+            d_inputs_RD, d_gates_R, gradients = experts.backward(
+                self.model.layers[layer], expert, inputs_RD, gates_R, d_rows_RD, begin_backward
+            )
         self._hand_over_expert(list(zip(flat.offsets, map(gradients.get, flat.tensors))))
         d_rows_RD.copy_(d_inputs_RD)
         gates_R.copy_(d_gates_R)

@@ -65,7 +65,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let longest =
         history.iter().map(|observation| observation.seen.records()).max_by_key(|steps| steps.len());
     let steps: Vec<&Step> = longest.into_iter().flatten().collect();
-    let ratio = worst_window(&steps, expected.may_be_pipelined).map_or(f64::NAN, |busiest| busiest.ratio);
+    let ratio = worst_window(&steps, &expected).map_or(f64::NAN, |busiest| busiest.ratio);
     println!(
         "{} answers about {} steps keep every promise and {compared} a clean run; the busiest host had {ratio:.3}x the mean",
         history.len(),

@@ -112,7 +112,14 @@ impl Simulator {
         let expected = Expected { last_step: 1, ..Expected::of(&cluster.job_file(&[]).spec) };
         violations.extend(check(&cluster.recorder().history(), &expected));
         let (trace_hash, simulated_s) = (world.trace_hash(), world.now_s());
-        Outcome { violations, landed: Vec::new(), trace_hash, simulated_s, saw_a_pipeline: false }
+        Outcome {
+            violations,
+            late: Vec::new(),
+            landed: Vec::new(),
+            trace_hash,
+            simulated_s,
+            saw_a_pipeline: false,
+        }
     }
 
     /// A paused job of another pool, with a kept step.

@@ -24,7 +24,7 @@ pub struct Args {
     /// A step that `save.keep_every` kept [default: the newest saved step]
     #[arg(long, value_name = "N")]
     step: Option<u64>,
-    /// What the weights are rounded to. The routers' selection bias stays in f32
+    /// What the weights are rounded to. The routers and their selection bias stay in f32
     #[arg(long, default_value = "f32", value_parser = ["f32", "bf16"])]
     dtype: String,
     /// Write only the adapters of a job with [lora], for PEFT. Without this, they are merged into the model
@@ -56,7 +56,14 @@ pub async fn run(Args { target, out, step, dtype, adapter }: Args, output: Outpu
             format_args!("step {step} of {} is in {path}; load it with {call}", job.name),
         )
     };
-    let step = fetch(if adapter { ExportFile::AdapterWeights } else { ExportFile::Weights }, step).await?;
+    let weights = fetch(if adapter { ExportFile::AdapterWeights } else { ExportFile::Weights }, step).await?;
+    let step = weights.step;
+    if let Some(name) = weights.rounded_base_weight {
+        output.note(format_args!(
+            "warning: the job has rounded weights of its base to bfloat16, such as {name}. Round the base's parameters \
+             likewise, except for a selection bias, before you add these adapters, or export the merged model"
+        ));
+    }
     // The other files are the same at every step, and a running job may have left this one behind by now.
     let fetch = async |file| match fetch(file, None).await {
         Err(ClientError::Refused { status: 404 | 410, .. }) => fetch(file, Some(step)).await,

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use indicatif::{HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use trimtab_balance::{DROP_SHARE_WARNED, REROUTE_SHARE_WARNED};
 use trimtab_launcher::failure::{Failure, Outcome};
-use trimtab_pool::Client;
 use trimtab_pool::api::{
     Computing, FieldsPage, JobState, JobStatus, StepRecord, StepsPage, StepsQuery, by_id,
 };
+use trimtab_pool::{Client, ClientError};
 
 use super::for_folder;
 use super::table::percent;
@@ -22,6 +22,7 @@ use crate::session::Session;
 /// A job that runs for weeks should not lose its watcher to a pool's restart.
 pub const FOLLOWER_TIMEOUT: Duration = Duration::from_secs(3600);
 const POLL_WAIT_MS: u32 = 2000;
+const PAGE_STEPS_MAX: u32 = 1024;
 /// Without a terminal there is no bar, but a line this often.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
 /// A step that has taken this long shows its own progress, without a terminal in a line this often.
@@ -76,6 +77,56 @@ impl Feed {
         let page = self.client.steps(&self.job, query).await?;
         self.advance(page.steps.last().map_or(self.last_step, |record| record.step), &page.job);
         Ok(Some(page))
+    }
+
+    /// Like [`Self::next`], but it passes over the steps whose records were lost, and warns of those from `warns_from` on.
+    pub async fn next_kept(&mut self, warns_from: u64, output: Output) -> Outcome<Option<StepsPage>> {
+        let mut limit = PAGE_STEPS_MAX;
+        while let Some(query) = self.query() {
+            limit = limit.min(query.limit.unwrap_or(limit));
+            if let Some(page) = self.unless_lost(StepsQuery { limit: Some(limit), ..query }).await? {
+                self.advance(page.steps.last().map_or(self.last_step, |record| record.step), &page.job);
+                return Ok(Some(page));
+            } else if limit > 1 {
+                limit /= 2;
+                continue;
+            }
+            let (first, last) = (warns_from.max(self.last_step + 1), self.last_lost_step().await?);
+            if first <= last {
+                output.note(format_args!(
+                    "warning: steps {first} to {last} are left out, because records were lost"
+                ));
+            }
+            (self.last_step, self.is_finished) = (last, last >= self.stop_step);
+        }
+        Ok(None)
+    }
+
+    async fn unless_lost(&self, query: StepsQuery) -> Outcome<Option<StepsPage>> {
+        match self.client.steps(&self.job, query).await {
+            Err(ClientError::Refused { status: 410, .. }) => Ok(None),
+            page => Ok(Some(page?)),
+        }
+    }
+
+    /// The end of the gap that begins with the next step. It may take two gaps that are close together for one.
+    async fn last_lost_step(&self) -> Outcome<u64> {
+        let saved_step = self.client.status(&by_id(&self.job)).await?.saved_step;
+        let (mut lost, mut readable, mut stride) = (self.last_step + 1, saved_step + 1, 1);
+        if lost > saved_step {
+            return Err(Failure::other(format!("data was lost: job {} has no step {lost}", self.job)));
+        }
+        while lost + 1 < readable {
+            let step = lost + stride.min((readable - lost) / 2);
+            match self
+                .unless_lost(StepsQuery { after: Some(step - 1), limit: Some(1), wait_ms: None })
+                .await?
+            {
+                Some(_) => readable = step,
+                None => (lost, stride) = (step, 2 * stride),
+            }
+        }
+        Ok(lost)
     }
 
     /// Like [`Self::next`], with only the fields that have these `names`.

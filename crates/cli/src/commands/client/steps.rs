@@ -60,7 +60,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     }
     let (fields, mut scalars) =
         (args.fields.as_deref().or(is_table.then_some(ROW_FIELDS)), args.scalars.then(Scalars::default));
-    let mut page = async |feed: &mut Feed| next_page(feed, fields, scalars.as_mut()).await;
+    let mut page = async |feed: &mut Feed| next_page(feed, fields, scalars.as_mut(), output).await;
     while let Some((steps, last_step, now)) = feed.read(&mut session, &mut page).await? {
         match &mut folder {
             Some(folder) => steps.into_iter().try_for_each(|step| folder.push(step))?,
@@ -84,13 +84,15 @@ async fn next_page(
     feed: &mut Feed,
     fields: Option<&str>,
     mut scalars: Option<&mut Scalars>,
+    output: Output,
 ) -> Outcome<Option<Page>> {
     if let Some(names) = fields {
         let text = |step: Box<RawValue>| Box::<str>::from(step).into_string();
         let page = feed.next_fields(names).await?;
         return Ok(page.map(|page| (page.steps.into_iter().map(text).collect(), page.last_step, page.job)));
     }
-    let Some(page) = feed.next().await? else { return Ok(None) };
+    let page = if scalars.is_some() { feed.next_kept(1, output).await? } else { feed.next().await? };
+    let Some(page) = page else { return Ok(None) };
     let steps = page.steps.iter().map(|record| match &mut scalars {
         None => serde_json::to_string(record),
         Some(scalars) => {

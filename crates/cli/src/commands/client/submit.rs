@@ -43,6 +43,9 @@ pub struct JobFile {
     /// The overrides that stand in for a folder at `init.path` which is gone.
     #[arg(skip)]
     of_lost_folder: OnceLock<Vec<String>>,
+    /// The `init.path` of the job that this one goes on with.
+    #[arg(skip)]
+    begun_from: OnceLock<PathBuf>,
 }
 
 impl JobFile {
@@ -99,7 +102,14 @@ impl JobFile {
     pub fn go_on_with(&self, earlier: &JobSpec) -> Outcome {
         let settings = earlier.settings_for_a_lost_folder_in(&self.path, self.text()?, &self.overrides());
         self.of_lost_folder.get_or_init(|| settings.unwrap_or_default());
+        self.note_folder_of(earlier);
         Ok(())
+    }
+
+    fn note_folder_of(&self, earlier: &JobSpec) {
+        if let Some(init) = &earlier.init {
+            self.begun_from.get_or_init(|| init.path.clone());
+        }
     }
 
     /// The job's `init.path`, if that is no folder here and could be a model's name on the hub.
@@ -149,9 +159,18 @@ impl JobFile {
 
     /// Fetches that model, and has the job start from it.
     pub fn fetch(&self, name: &HubName, output: Output) -> Outcome {
-        let snapshot = name.fetch()?;
+        let start_from =
+            |folder: &str| self.fetched.get_or_init(|| format!("init.path={}", toml::Value::from(folder)));
+        let snapshot = match (name.fetch(), self.begun_from.get()) {
+            // A job that has begun needs none of the files that a later release has come to fetch.
+            (Err(_), Some(folder)) if name.is_pinned_to(folder) => {
+                start_from(&folder.to_string_lossy());
+                return Ok(());
+            }
+            (fetched, _) => fetched?,
+        };
         let folder = snapshot.folder.display().to_string();
-        self.fetched.get_or_init(|| format!("init.path={}", toml::Value::from(folder.as_str())));
+        start_from(&folder);
         // A model that cannot be trained is refused before its weights are fetched.
         self.parse()?;
         output.note(format_args!("`init.path` names a model on the hub, which is kept in {folder}"));
@@ -256,9 +275,11 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         && let Ok(session) = args.pool.connect().await
         && let Ok(report) = session.client.report(id).await
         && let Ok(earlier) = JobSpec::parse_saved(&report.job_file)
-        && earlier.model.code.is_some()
     {
-        args.job.go_on_with(&earlier)?;
+        match earlier.model.code {
+            Some(_) => args.job.go_on_with(&earlier)?,
+            None => args.job.note_folder_of(&earlier),
+        }
     }
     args.job.or_from_the_hub(output, async || submit(&args, output).await).await
 }

@@ -9,14 +9,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use trimtab_launcher::failure::{BadInput, Outcome};
-use trimtab_pool::api::{JobStatus, StepRecord, StepsQuery};
-use trimtab_pool::{Client, ClientError, tensorboard};
+use trimtab_pool::api::{JobStatus, StepRecord};
+use trimtab_pool::tensorboard;
 
 use super::Target;
 use super::follow::Feed;
 use crate::output::Output;
 
-const PAGE_STEPS_MAX: u32 = 1024;
+/// A folder's name does not show where the job's name ends and its id begins.
+const ID_FILE: &str = ".job-id";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,8 +33,10 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Outcome {
     let (mut session, job) = args.target.find().await?;
     let path = apart_from_other_jobs(args.out.join(tensorboard::file_path(&job)), &job);
+    let path = under_an_earlier_name(&args.out, &path, &job).unwrap_or(path);
     let open = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        fs::write(path.with_file_name(ID_FILE), &job.id)?;
         let mut file = File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         let written = tensorboard::written(BufReader::new(&file))?;
         let mut rest = Vec::new();
@@ -74,35 +77,11 @@ pub async fn run(args: Args, output: Output) -> Outcome {
         Ok(file.write_all(&new.concat()).with_context(cannot_write)?)
     };
     // The speed of a step is measured from the one before it.
-    let (mut after, mut limit) = (written.last_step.saturating_sub(1), PAGE_STEPS_MAX);
-    while after < job.saved_step {
-        let client = session.client.clone();
-        let Some(page) = session.unless_run_ends(records_after(&client, &job, after, limit)).await? else {
-            continue;
-        };
-        match page {
-            Some(records) => {
-                append(&records)?;
-                (after, limit) =
-                    (records.last().map_or(job.saved_step, |it| it.step), PAGE_STEPS_MAX.min(2 * limit));
-            }
-            None if limit > 1 => limit /= 2,
-            None => {
-                let first = after.max(written.last_step) + 1;
-                after = last_lost_step(&session.client, &job, after + 1).await?;
-                if first <= after {
-                    output.note(format_args!(
-                        "warning: steps {first} to {after} are left out, because records were lost"
-                    ));
-                }
-            }
-        }
-    }
-    if args.follow && !session.stopped {
-        let mut feed = Feed::new(&session.client, &job, after, true);
-        while let Some(page) = feed.read(&mut session, Feed::next).await? {
-            append(&page.steps)?;
-        }
+    let (after, follows) = (written.last_step.saturating_sub(1), args.follow && !session.stopped);
+    let mut feed = Feed::new(&session.client, &job, after, follows);
+    let mut next = async |feed: &mut Feed| feed.next_kept(written.last_step + 1, output).await;
+    while let Some(page) = feed.read(&mut session, &mut next).await? {
+        append(&page.steps)?;
     }
     output
         .result(&serde_json::json!({ "path": path, "steps": steps }), format!("The file has {steps} steps."))
@@ -120,28 +99,10 @@ fn apart_from_other_jobs(path: PathBuf, job: &JobStatus) -> PathBuf {
     if is_taken || apart.exists() { apart } else { path }
 }
 
-/// `None` if one of them is lost.
-async fn records_after(
-    client: &Client,
-    job: &JobStatus,
-    after: u64,
-    limit: u32,
-) -> Outcome<Option<Vec<StepRecord>>> {
-    match client.steps(&job.id, StepsQuery { after: Some(after), limit: Some(limit), wait_ms: None }).await {
-        Err(ClientError::Refused { status: 410, .. }) => Ok(None),
-        page => Ok(Some(page?.steps)),
-    }
-}
-
-/// The end of the gap in which the record of step `lost` lies. It may take two gaps that are close together for one.
-async fn last_lost_step(client: &Client, job: &JobStatus, mut lost: u64) -> Outcome<u64> {
-    let (mut readable, mut stride) = (job.saved_step + 1, 1);
-    while lost + 1 < readable {
-        let step = lost + stride.min((readable - lost) / 2);
-        match records_after(client, job, step - 1, 1).await? {
-            Some(_) => readable = step,
-            None => (lost, stride) = (step, 2 * stride),
-        }
-    }
-    Ok(lost)
+/// The file that a job had before it was renamed.
+fn under_an_earlier_name(logs: &Path, path: &Path, job: &JobStatus) -> Option<PathBuf> {
+    let name = path.file_name().filter(|_| !path.exists())?;
+    let runs = fs::read_dir(logs).ok()?.flatten().map(|run| run.path());
+    let runs = runs.filter(|run| fs::read_to_string(run.join(ID_FILE)).is_ok_and(|id| id == job.id));
+    runs.map(|run| run.join(name)).filter(|file| file.exists()).min()
 }

@@ -55,7 +55,7 @@ pub(super) struct Suspect {
     /// Whether the job could still be that fast without it.
     is_held_to_earlier: bool,
     /// For how long most disks have been slower than usual.
-    disks_slow_s: f64,
+    all_slow_s: f64,
     /// How far the job has fallen behind where it would be without the suspects. It includes the step under way.
     behind_s: f64,
     severe_s: f64,
@@ -69,7 +69,7 @@ pub(super) struct Suspect {
 
 impl Suspect {
     /// Whether its link or its process has been so slow, for more than a moment, that it may well miss heartbeats.
-    fn is_choked(&self) -> bool {
+    pub fn is_choked(&self) -> bool {
         self.choked_looks >= CHOKED_LOOKS_MIN
     }
 
@@ -163,7 +163,7 @@ pub(super) struct Look {
     /// The longest time for which the median host's disk has lately been busy without a break.
     pub usual_disk_spell_s: f64,
     /// Whether most disks have become much slower since the `usual` time was measured.
-    pub have_disks_slowed: bool,
+    pub have_all_slowed: bool,
 }
 
 /// The mild symptoms that a job has been seen to bear. Among many hosts one always stands out a little, and it need not be
@@ -254,11 +254,10 @@ pub(super) fn charge<Host: Ord>(
         suspect.commits += look.commits;
         let earned_s =
             suspect.allowed_s(look).map_or(f64::INFINITY, |step_s| step_s * f64::from(look.commits));
-        let lost_s = if look.have_disks_slowed { 0.0 } else { look.elapsed_s };
+        let lost_s = if look.have_all_slowed { 0.0 } else { look.elapsed_s };
         suspect.behind_s = (suspect.behind_s + lost_s - earned_s).max(0.0);
-        suspect.disks_slow_s =
-            if look.have_disks_slowed { suspect.disks_slow_s + look.elapsed_s } else { 0.0 };
-        suspect.is_held_to_earlier &= suspect.disks_slow_s < SLOWDOWN_LASTS_FROM_S;
+        suspect.all_slow_s = if look.have_all_slowed { suspect.all_slow_s + look.elapsed_s } else { 0.0 };
+        suspect.is_held_to_earlier &= suspect.all_slow_s < SLOWDOWN_LASTS_FROM_S;
     }
     let mut most_s: f64 = 0.0;
     for (host, symptoms) in symptoms {
@@ -270,8 +269,8 @@ pub(super) fn charge<Host: Ord>(
             watched_s: 0.0,
             commits: 0,
             earlier: look.usual,
-            is_held_to_earlier: !look.have_disks_slowed && !look.is_usual_tentative,
-            disks_slow_s: 0.0,
+            is_held_to_earlier: !look.have_all_slowed && !look.is_usual_tentative,
+            all_slow_s: 0.0,
             behind_s: 0.0,
             severe_s: 0.0,
             standstill_s: 0.0,

@@ -11,6 +11,9 @@
 //! |---|---|
 //! | `vitals` | What have the hosts measured in the last few seconds? |
 //! | `symptoms` | Whose processor, disk, link or process stands out from the rest? |
+//! | `speeds` | Whose speeds can be compared? |
+//! | `full_links` | Is a link slow, or only full? |
+//! | `two_machines` | Which of two machines has the narrow link? |
 //! | `outside_holders` | Is a host slow that keeps a job's copies and does not train it? |
 //! | `spare_disks` | Are most of a job's disks far slower than those of idle hosts? |
 //! | `loading` | Is a host slow that is still loading a job's own model? |
@@ -27,6 +30,7 @@ pub(crate) mod backoff;
 pub(crate) mod case;
 mod cost;
 pub(crate) mod deadline;
+pub(crate) mod full_links;
 pub(crate) mod links;
 pub(crate) mod loading;
 pub(crate) mod outside_holders;
@@ -34,16 +38,19 @@ mod pace;
 pub(crate) mod progress;
 pub(crate) mod set_aside;
 pub(crate) mod spare_disks;
+mod speeds;
 pub(crate) mod symptoms;
+mod two_machines;
 mod verdict;
 mod vitals;
 mod watch;
 
 pub(crate) use self::case::Case;
 pub use self::deadline::Stall;
+pub(crate) use self::full_links::CapacityTest;
 pub(crate) use self::loading::{LoadingTest, Starvation};
 pub(crate) use self::outside_holders::{LinkTest, is_too_slow_to_hold};
 pub(crate) use self::spare_disks::DiskTest;
 pub(crate) use self::vitals::Pulses;
 pub(crate) use self::vitals::WINDOW;
-pub(crate) use self::watch::{JobHealth, leave_out_if_slow, look};
+pub(crate) use self::watch::{JobHealth, leave_out_if_slow, leave_out_slow_ends, look};

@@ -13,33 +13,57 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
+use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::Spread;
 use trimtab_checkpoint::{HostId, JobId};
 
+use crate::state::health::full_links::carried_by_holder;
 use crate::state::health::symptoms::{self, Part, Reading, Symptom};
 use crate::state::health::watch::bytes_per_host;
 use crate::state::jobs::suitability::spare_holders;
 use crate::state::{JobEntry, Order, State, Task};
 
-const TESTED_AFTER_S: f64 = 10.0;
+pub(super) const TESTED_AFTER_S: f64 = 10.0;
 const TESTS_APART_AT_FIRST: Duration = Duration::from_secs(30);
 
-/// What one job's tests of its holders' links have shown.
+/// What one job's tests of single links have shown.
 #[derive(Default)]
 pub(super) struct LinkTests {
     count: u32,
     next_at: Option<Instant>,
     /// The suspect whose link is narrow, and the words for that.
-    narrow: Option<(HostId, String)>,
+    pub(super) narrow: Option<(HostId, String)>,
+    /// Since when the round trips of a job on two machines have been long.
+    pub(super) slow_since: Option<Instant>,
 }
 
-/// The same transfer from one of a job's hosts to a holder and to a spare.
+impl LinkTests {
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.next_at.is_none_or(|at| at <= now)
+    }
+}
+
+/// The same transfer between some hosts and each of two others. The best result of each end counts.
 pub(crate) struct LinkTest {
     pub job: JobId,
-    pub holder: HostId,
-    /// The addresses of the writer, the holder and the spare.
-    pub addresses: [Arc<str>; 3],
+    pub from: Vec<Arc<str>>,
+    pub ends: [LinkEnd; 2],
     pub bytes: u64,
+}
+
+pub(crate) struct LinkEnd {
+    pub peer: Peer,
+    /// What its link has lately carried. `None` for a host that is only there to be compared with.
+    pub carried_bytes_per_s: Option<f64>,
+}
+
+impl LinkTest {
+    pub(super) fn order(self, state: &mut State, now: Instant) {
+        let tests = &mut state.job(&self.job).live.health.link_tests;
+        tests.next_at = Some(now + TESTS_APART_AT_FIRST * (1 << tests.count.min(10)));
+        tests.count += 1;
+        state.order([Order::Start(Task::TestLink(self))]);
+    }
 }
 
 /// The symptoms of the job's outside holders, each compared with the `members` that train it.
@@ -69,16 +93,13 @@ pub(super) fn test_links(state: &mut State, job: &JobId, now: Instant) {
     let health = &mut state.job(job).live.health;
     health.link_tests.narrow.take_if(|(id, _)| !health.suspects.contains_key(id));
     if let Some(test) = due_link_test(state, job, now) {
-        let tests = &mut state.job(job).live.health.link_tests;
-        tests.next_at = Some(now + TESTS_APART_AT_FIRST * (1 << tests.count.min(10)));
-        tests.count += 1;
-        state.order([Order::Start(Task::TestLink(test))]);
+        test.order(state, now);
     }
 }
 
 fn due_link_test(state: &State, job: &JobId, now: Instant) -> Option<LinkTest> {
     let entry @ JobEntry { live, .. } = &state.jobs[job];
-    if live.health.link_tests.next_at.is_some_and(|at| now < at) {
+    if !live.health.link_tests.is_due(now) {
         return None;
     }
     let (holder, _) = live.health.suspects.iter().find(|(id, suspect)| {
@@ -95,9 +116,12 @@ fn due_link_test(state: &State, job: &JobId, now: Instant) -> Option<LinkTest> {
     let writer = &live.health.members[writer].0;
     let domain = &state.session(writer)?.info.domain;
     let spare = spares.min_by_key(|spare| (spare.domain == *domain, live.involved.contains(&spare.id)))?.id;
-    let address = |id: &HostId| Some(state.session(id)?.info.peer.address.clone());
-    let addresses = [address(writer)?, address(holder)?, address(&spare)?];
-    Some(LinkTest { job: job.clone(), holder: holder.clone(), addresses, bytes: bytes_per_host(entry) })
+    let peer = |id: &HostId| Some(state.session(id)?.info.peer.clone());
+    let ends = [
+        LinkEnd { peer: peer(&spare)?, carried_bytes_per_s: None },
+        LinkEnd { peer: peer(holder)?, carried_bytes_per_s: Some(carried_by_holder(state, holder, now)) },
+    ];
+    Some(LinkTest { job: job.clone(), from: vec![peer(writer)?.address], ends, bytes: bytes_per_host(entry) })
 }
 
 impl State {

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::state::health::symptoms::{have_syncs_slowed, median};
+use crate::state::health::symptoms::{Conditions, median};
+use crate::state::health::vitals::WINDOW;
 
 /// Short steps are timed together, until they have taken this long. The very first is timed alone.
 const RUN_MIN: Duration = Duration::from_secs(2);
@@ -34,7 +35,7 @@ impl StepTime {
 struct Run {
     ended_at: Instant,
     time: StepTime,
-    sync_s: f64,
+    conditions: Option<Conditions>,
 }
 
 /// The run that is being timed.
@@ -48,8 +49,9 @@ struct OpenRun {
 pub(super) struct Pace {
     runs: VecDeque<Run>,
     open_run: Option<OpenRun>,
-    /// How long a sync takes now on most of the job's disks.
-    pub sync_s: f64,
+    /// As they are now. They are not known for the runs of an earlier leader.
+    conditions: Option<Conditions>,
+    processors_were_slow_at: Option<Instant>,
 }
 
 impl Pace {
@@ -78,7 +80,7 @@ impl Pace {
         if self.runs.len() == RUNS_KEPT {
             self.runs.pop_front();
         }
-        self.runs.push_back(Run { ended_at, time: StepTime { step_s, hosts }, sync_s: self.sync_s });
+        self.runs.push_back(Run { ended_at, time: StepTime { step_s, hosts }, conditions: self.conditions });
     }
 
     /// The usual seconds on so many hosts.
@@ -92,10 +94,22 @@ impl Pace {
         self.runs.len() == 1 && self.runs[0].time.step_s < RUN_MIN.as_secs_f64()
     }
 
-    /// Whether most of the job's disks are much slower now than in the runs that set its usual time.
-    pub fn have_disks_slowed(&self) -> bool {
-        let usual_s = median(self.runs.iter().map(|run| run.sync_s));
-        usual_s.is_some_and(|usual_s| have_syncs_slowed(self.sync_s, usual_s))
+    pub fn note_conditions(&mut self, now: Instant, conditions: Conditions) {
+        self.conditions = Some(conditions);
+        if conditions.have_slower_processors(&self.earlier_conditions()) {
+            self.processors_were_slow_at = Some(now);
+        }
+    }
+
+    /// Whether most of the job's disks or processors are much slower now than in the runs that set its usual time. The measures
+    /// of processors waver, so they count for some seconds.
+    pub fn have_all_slowed(&self, now: Instant) -> bool {
+        self.conditions.is_some_and(|it| it.have_slower_disks(&self.earlier_conditions()))
+            || self.processors_were_slow_at.is_some_and(|at| now - at < WINDOW)
+    }
+
+    fn earlier_conditions(&self) -> Vec<Option<Conditions>> {
+        self.runs.iter().map(|run| run.conditions).collect()
     }
 
     pub fn latest_s(&self) -> Option<f64> {

@@ -21,9 +21,11 @@ const DISK_SLOWER_MIN: f64 = 3.0;
 const SLOW_DISK_CALL_S: f64 = 0.2;
 const PROCESSOR_SLOWER_MIN: f64 = 1.35;
 pub(super) const PROCESSOR_SLOWER_SEVERE: f64 = 4.0;
+/// Timers are this late on an idle machine too.
+const TIMER_LAG_MIN_S: f64 = 0.01;
 /// The kernel counts processor time in hundredths of a second.
 const MEASURABLE_COMPUTE_S: f64 = 0.1;
-const LINK_SLOWER_MIN: f64 = 3.0;
+pub(super) const LINK_SLOWER_MIN: f64 = 3.0;
 const LINK_SLOWER_SEVERE: f64 = 5.0;
 const LINK_EXCESS_MIN_S: f64 = 0.01;
 const LINK_EXCESS_SEVERE_S: f64 = 0.06;
@@ -81,7 +83,9 @@ pub(super) struct Reading {
     pub compute: Load,
     /// `None` if other processes compute for it.
     pub processor_s: Option<f64>,
-    /// Its speed in the last saved steps, over the median host's.
+    /// How late its timers have been, which shows a busy machine even if other processes compute for it.
+    pub timer_lag_s: f64,
+    /// Its speed in the last saved steps, over that of the median host with the same kind of work.
     pub speed: Option<f64>,
     /// Seconds, by the peer's rank.
     pub round_trips: Vec<(usize, f64)>,
@@ -129,10 +133,21 @@ pub(super) fn usual_starvation(hosts: &[Reading]) -> f64 {
     median(hosts.iter().filter_map(Reading::starvation)).unwrap_or(1.0)
 }
 
+pub(super) fn machine_count(hosts: &[Reading]) -> usize {
+    BTreeSet::from_iter(hosts.iter().map(|host| host.machine)).len()
+}
+
+/// A number for each host's link, by rank. The hosts of a machine share one, unless there are too few machines to compare.
+pub(super) fn links_by_rank(hosts: &[Reading]) -> Vec<usize> {
+    match machine_count(hosts) {
+        MACHINES_COMPARED_MIN.. => hosts.iter().map(|host| host.machine as usize).collect(),
+        _ => (0..hosts.len()).collect(),
+    }
+}
+
 /// The symptoms of `hosts`, by rank, with each host's likeliest cause first.
 pub(super) fn find(hosts: &[Reading]) -> BTreeMap<usize, Vec<Symptom>> {
-    let machines: BTreeSet<u32> = hosts.iter().map(|host| host.machine).collect();
-    let compares_machines = machines.len() >= MACHINES_COMPARED_MIN;
+    let compares_machines = machine_count(hosts) >= MACHINES_COMPARED_MIN;
     let mut found: BTreeMap<usize, Vec<Symptom>> = BTreeMap::new();
     let stopped = stopped_processes(hosts);
     let links = slow_links(hosts, &stopped, compares_machines);
@@ -244,7 +259,7 @@ pub(super) fn usual_sync_s(hosts: &[Reading]) -> f64 {
 
 /// The same, unless the disks that are busy, on several machines, are slower. An idle disk's latest sync may come from before
 /// a slowdown. Those few may also be sick, so this must never excuse a severe symptom.
-pub(super) fn current_sync_s(hosts: &[Reading]) -> f64 {
+fn current_sync_s(hosts: &[Reading]) -> f64 {
     let busy = hosts.iter().filter(|host| host.disk.busy_share >= EXCESS_SHARE_MIN);
     let by_machine = BTreeMap::from_iter(busy.map(|host| (host.machine, host.sync_s)));
     let of_busy = median(by_machine.values().copied()).filter(|_| by_machine.len() >= MACHINES_COMPARED_MIN);
@@ -254,6 +269,36 @@ pub(super) fn current_sync_s(hosts: &[Reading]) -> f64 {
 /// Whether syncs that take `now_s` are slow, and much slower than those that took `earlier_s`.
 pub(super) fn have_syncs_slowed(now_s: f64, earlier_s: f64) -> bool {
     now_s >= SLOW_DISK_CALL_S.max(DISK_SLOWER_MIN * earlier_s)
+}
+
+/// How slow most of a job's hosts are, by measures that no wait for another host can raise.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Conditions {
+    sync_s: f64,
+    starvation: f64,
+    timer_lag_s: f64,
+}
+
+impl Conditions {
+    pub fn of(hosts: &[Reading]) -> Self {
+        let timer_lag_s = median(hosts.iter().map(|host| host.timer_lag_s)).unwrap_or(0.0);
+        Self { sync_s: current_sync_s(hosts), starvation: usual_starvation(hosts), timer_lag_s }
+    }
+
+    /// Whether the disks are much slower than at most of some `earlier` times. Those that are not known count as fast.
+    pub fn have_slower_disks(self, earlier: &[Option<Self>]) -> bool {
+        let usual_s = median(earlier.iter().map(|it| it.unwrap_or_default().sync_s));
+        usual_s.is_some_and(|usual_s| have_syncs_slowed(self.sync_s, usual_s))
+    }
+
+    /// Whether the processors are slower than at most of the `earlier` times that are known.
+    pub fn have_slower_processors(self, earlier: &[Option<Self>]) -> bool {
+        let has_risen = |measure: fn(&Self) -> f64, least: f64| {
+            let usual = median(earlier.iter().flatten().map(measure));
+            usual.is_some_and(|usual| measure(&self) >= PROCESSOR_SLOWER_MIN * usual.max(least))
+        };
+        has_risen(|it| it.starvation, 1.0) || has_risen(|it| it.timer_lag_s, TIMER_LAG_MIN_S)
+    }
 }
 
 /// How slow most of a job's disks have lately been. While they wait for the few that write a manifest they are idle, which
@@ -317,7 +362,8 @@ fn slow_disks(hosts: &[Reading]) -> ByRank {
 /// A round trip counts against both of its ends. So the end with the worst mean is compared with the round trips that it has
 /// no part in, and its own are removed before the next end is. Those of a `stopped` host say nothing about its machine's link.
 fn slow_links(hosts: &[Reading], stopped: &ByRank, compares_machines: bool) -> ByRank {
-    let end = |rank: usize| if compares_machines { hosts[rank].machine as usize } else { rank };
+    let links = links_by_rank(hosts);
+    let end = |rank: usize| links[rank];
     let mut trips: Vec<([usize; 2], f64)> = Vec::new();
     let runs = |rank: usize| rank < hosts.len() && !stopped.contains_key(&rank);
     for (rank, host) in hosts.iter().enumerate().filter(|(rank, _)| runs(*rank)) {
@@ -362,6 +408,20 @@ fn slow_links(hosts: &[Reading], stopped: &ByRank, compares_machines: bool) -> B
         found.extend((0..hosts.len()).filter(|&rank| end(rank) == worst).map(|rank| (rank, symptom.clone())));
     }
     found
+}
+
+/// Whether the round trips between machines take long on the whole, whoever is at fault.
+pub(super) fn are_round_trips_long(hosts: &[Reading]) -> bool {
+    let between_machines = hosts.iter().flat_map(|host| {
+        let is_remote = |peer: usize| hosts.get(peer).is_some_and(|it| it.machine != host.machine);
+        host.round_trips.iter().filter(move |(peer, _)| is_remote(*peer)).map(|(_, seconds)| *seconds)
+    });
+    median(between_machines) >= Some(LINK_EXCESS_SEVERE_S)
+}
+
+/// Whether no host computes much, while round trips take long.
+pub(super) fn all_wait_for_links(hosts: &[Reading]) -> bool {
+    hosts.iter().all(|host| host.compute.busy_share < EXCESS_SHARE_MIN) && are_round_trips_long(hosts)
 }
 
 fn mean_by_end(trips: &[([usize; 2], f64)]) -> BTreeMap<usize, f64> {

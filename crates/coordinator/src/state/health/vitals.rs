@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
+use trimtab_net::Traffic;
 use trimtab_protocol::vitals::{Pulse, Usage, VITALS_EVERY, Vitals};
 
 pub(crate) const WINDOW: Duration = Duration::from_secs(5);
@@ -35,7 +36,36 @@ impl<T> Recent<T> {
     }
 
     pub fn iter(&self, now: Instant) -> impl Iterator<Item = &T> + Clone {
-        self.0.iter().filter(move |(at, _)| now - *at <= WINDOW).map(|(_, value)| value)
+        self.with_ages(now).map(|(_, value)| value)
+    }
+
+    fn with_ages(&self, now: Instant) -> impl Iterator<Item = (Duration, &T)> + Clone {
+        self.0.iter().map(move |(at, value)| (now - *at, value)).filter(|(age, _)| *age <= WINDOW)
+    }
+}
+
+/// The bytes that one link has carried out and in during each of the last seconds, newest first.
+#[derive(Default)]
+pub(super) struct Carried([[f64; 2]; WINDOW.as_secs() as usize + 1]);
+
+impl Carried {
+    /// Spreads a measurement over the time that it covers.
+    fn add(&mut self, age: Duration, elapsed: Duration, traffic: Traffic) {
+        let (from_s, to_s) = (age.as_secs_f64(), (age + elapsed).as_secs_f64());
+        for (second, [sent, received]) in (0..).map(f64::from).zip(&mut self.0) {
+            let share = ((to_s.min(second + 1.0) - from_s.max(second)) / (to_s - from_s)).max(0.0);
+            *sent += share * traffic.sent_bytes as f64;
+            *received += share * traffic.received_bytes as f64;
+        }
+    }
+
+    /// The most in either direction, at about the time of a round trip that was reported so long ago.
+    pub fn bytes_per_s_around(&self, age: Duration) -> f64 {
+        self.0.iter().skip(age.as_secs() as usize).take(3).flatten().copied().fold(0.0, f64::max)
+    }
+
+    pub fn peak_bytes_per_s(&self) -> f64 {
+        self.0.iter().flatten().copied().fold(0.0, f64::max)
     }
 }
 
@@ -115,6 +145,10 @@ impl Pulses {
         self.sync = pulse.sync;
         self.disk_spells.note(now, pulse.elapsed, pulse.disk);
         self.recent.push(now, pulse);
+    }
+
+    pub(super) fn add_traffic(&self, now: Instant, to: &mut Carried) {
+        self.recent.with_ages(now).for_each(|(age, pulse)| to.add(age, pulse.elapsed, pulse.traffic));
     }
 
     pub(super) fn disk(&self, now: Instant) -> Load {
@@ -214,6 +248,14 @@ impl Work {
         self.recent.iter(now).map(|vitals| vitals.stopped).filter(|late| *late >= STOP_MIN).sum()
     }
 
+    /// How late its timer and that of its `host` have been on average.
+    pub fn timer_lag_s(&self, now: Instant, host: &Pulses) -> f64 {
+        let lags =
+            self.recent.iter(now).map(|it| it.stopped).chain(host.recent.iter(now).map(|it| it.stopped));
+        let lags_s = lags.map(|lag| lag.as_secs_f64());
+        lags_s.clone().sum::<f64>() / lags_s.count().max(1) as f64
+    }
+
     pub fn processor_s(&self, now: Instant) -> f64 {
         self.recent.iter(now).map(|vitals| vitals.processor.as_secs_f64()).sum()
     }
@@ -227,7 +269,14 @@ impl Work {
         self.recent.iter(now).last().is_some_and(|vitals| vitals.compute == Usage::default())
     }
 
-    pub fn round_trips(&self, now: Instant) -> impl Iterator<Item = &(usize, Duration)> {
-        self.recent.iter(now).flat_map(|vitals| &vitals.round_trips)
+    pub fn add_traffic(&self, now: Instant, to: &mut Carried) {
+        self.recent.with_ages(now).for_each(|(age, vitals)| to.add(age, vitals.elapsed, vitals.traffic));
+    }
+
+    /// How long ago each was reported, with its peer and its seconds.
+    pub fn round_trips(&self, now: Instant) -> impl Iterator<Item = (Duration, (usize, f64))> {
+        self.recent.with_ages(now).flat_map(|(age, vitals)| {
+            vitals.round_trips.iter().map(move |(peer, took)| (age, (*peer, took.as_secs_f64())))
+        })
     }
 }

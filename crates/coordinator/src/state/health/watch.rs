@@ -21,7 +21,7 @@ use crate::state::health::pace::{Pace, StepTime};
 use crate::state::health::progress::{self, Computing};
 use crate::state::health::symptoms::{self, Part, Reading, SlowAlike};
 use crate::state::health::vitals::Work;
-use crate::state::health::{loading, outside_holders, spare_disks};
+use crate::state::health::{full_links, loading, outside_holders, spare_disks, speeds, two_machines};
 use crate::state::jobs::suitability::{can_do_without, spare_trainers};
 use crate::state::{HostEntry, JobEntry, Live, Order, State, Task};
 
@@ -38,6 +38,8 @@ const TOLERATED_FOR: Duration = Duration::from_secs(300);
 /// Only a generation's own vitals count for this, since heartbeats may still show the stop for which the host was lost.
 const SECOND_STOP_MIN: Duration = Duration::from_secs(2);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(30);
+/// A first step that has waited for its links for this share of its time is not merely long.
+const TRICKLES_FROM_SHARE: f64 = 0.75;
 const INHERITED_RUNS: usize = 12;
 
 /// What is known of how one job advances.
@@ -55,6 +57,8 @@ pub(crate) struct JobHealth {
     commits_since_look: u32,
     /// Since its last saved step, or since it got hosts. It counts looks, so the leader's own pauses are left out.
     waited_s: f64,
+    /// The part of that in which its hosts hardly computed, and their round trips were long.
+    waited_for_links_s: f64,
     /// How far its hosts had come within their step at the last look, and for how long that had not changed.
     last_progress: (Option<Computing>, f64),
     times_stuck: u32,
@@ -63,6 +67,7 @@ pub(crate) struct JobHealth {
     pub(super) suspects: BTreeMap<HostId, Suspect>,
     harmless: Harmless,
     slow_alike: SlowAlike,
+    pub(super) capacity: full_links::Capacity,
     pub(super) link_tests: outside_holders::LinkTests,
     pub(super) disk_tests: spare_disks::DiskTests,
     /// When its hosts' processors are next tested, if some host is still loading then.
@@ -138,7 +143,7 @@ impl JobHealth {
     }
 
     /// A host explains no link that it has no part in, so such failures are left to probes.
-    pub fn note_failed_links(&mut self, links: &[(HostId, HostId)]) {
+    fn note_failed_links(&mut self, links: &[(HostId, HostId)]) {
         for (id, suspect) in &mut self.suspects {
             if !links.is_empty() && links.iter().all(|(one, other)| one == id || other == id) {
                 suspect.note_failed_links();
@@ -151,7 +156,7 @@ impl JobHealth {
         let saves = records.len() as f64 / save.mean_interval_steps();
         self.pace.note_commit(now, saves, computed_s, self.members.len());
         self.commits_since_look += 1;
-        self.served_at = Some(now);
+        (self.served_at, self.waited_for_links_s) = (Some(now), 0.0);
         (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
     }
 
@@ -210,6 +215,7 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
     if live.grant.is_empty() {
         let health = &mut live.health;
         (health.waited_s, health.stall, health.suspects) = (0.0, None, BTreeMap::new());
+        health.waited_for_links_s = 0.0;
         if !record.wants_hosts() && !live.driven {
             (health.members, health.ranks) = Default::default();
         }
@@ -272,17 +278,36 @@ pub(crate) fn leave_out_if_slow(state: &mut State, job: &JobId, silent: &[&HostI
     cost::explain_silence(suspects, silent) && leave_out_suspects(state, job, Instant::now())
 }
 
+/// The same for the ends of failed `links`. If none was choked, the suspects stay, since probes may find further links.
+pub(crate) fn leave_out_slow_ends(state: &mut State, job: &JobId, links: &[(HostId, HostId)]) -> bool {
+    let health = &mut state.job(job).live.health;
+    health.note_failed_links(links);
+    let ends = Vec::from_iter(links.iter().flat_map(|(one, other)| [one, other]));
+    ends.iter().any(|id| health.suspects.get(*id).is_some_and(Suspect::is_choked))
+        && leave_out_if_slow(state, job, &ends)
+}
+
+/// The same for the `ends` of all the dead links that probes have found.
+pub(super) fn leave_out_if_cut_off(state: &mut State, job: &JobId, ends: &[&HostId]) {
+    let suspects = state.job(job).live.health.suspects.iter_mut();
+    suspects.filter(|(id, _)| ends.contains(id)).for_each(|(_, suspect)| suspect.note_failed_links());
+    leave_out_if_slow(state, job, ends);
+}
+
 fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
     let JobEntry { record, live } = &state.jobs[job];
     let latest = live.recent.back().filter(|_| live.health.has_committed);
+    let is_pipelined = live.health.work.iter().any(|work| work.progress.is_pipelined);
+    let speeds = latest.map(|latest| speeds::comparable(latest, is_pipelined)).unwrap_or_default();
     let read = |((id, machine), work): (&(HostId, u32), &Work)| Reading {
         machine: *machine,
         disk: work.disk(now, state.hosts.get(id).map(|host| host.pulses.disk(now)).unwrap_or_default()),
         sync_s: state.hosts.get(id).map_or(0.0, |host| host.pulses.sync.as_secs_f64()),
         compute: work.compute(now),
         processor_s: (!record.submission.job.runs_code()).then(|| work.processor_s(now)),
-        speed: latest.and_then(|latest| latest.host_speed.get(id.as_str())).map(|&speed| speed.into()),
-        round_trips: work.round_trips(now).map(|(peer, took)| (*peer, took.as_secs_f64())).collect(),
+        timer_lag_s: state.hosts.get(id).map_or(0.0, |host| work.timer_lag_s(now, &host.pulses)),
+        speed: speeds.get(id.as_str()).copied(),
+        round_trips: work.round_trips(now).map(|(_, trip)| trip).collect(),
     };
     live.health.members.iter().zip(&live.health.work).map(read).collect()
 }
@@ -301,9 +326,14 @@ fn disk_spells_s(state: &State, job: &JobId, now: Instant) -> Vec<f64> {
 fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64) -> f64 {
     let readings = readings(state, job, now);
     let mut found = symptoms::find(&readings);
+    full_links::excuse(state, job, &mut found, &readings, now);
+    if symptoms::all_wait_for_links(&readings) {
+        state.job(job).live.health.waited_for_links_s += elapsed_s;
+    }
     let disk_spells_s = disk_spells_s(state, job, now);
     state.job(job).live.health.slow_alike.excuse(&mut found, &readings, &disk_spells_s, elapsed_s);
-    for (rank, symptom) in spare_disks::symptoms(state, job, &readings, now) {
+    let tested = [spare_disks::symptoms, two_machines::symptoms].map(|find| find(state, job, &readings, now));
+    for (rank, symptom) in tested.into_iter().flatten() {
         let symptoms = found.entry(rank).or_default();
         symptoms.retain(|it| it.part != symptom.part);
         symptoms.insert(symptoms.partition_point(|it| it.part < symptom.part), symptom);
@@ -319,11 +349,12 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     });
     let mut holders = outside_holders::symptoms(state, job, &readings, now);
     holders.retain(|(id, _)| !health.tolerates(now, id));
+    full_links::excuse_holders(state, job, &mut holders, now);
     let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };
     let usual_disk_spell_s = symptoms::median(disk_spells_s).unwrap_or(0.0);
     let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
         &mut state.job(job).live.health;
-    pace.sync_s = symptoms::current_sync_s(&readings);
+    pace.note_conditions(now, symptoms::Conditions::of(&readings));
     let usual_s = pace.usual_s(members.len());
     let look = Look {
         elapsed_s,
@@ -335,7 +366,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
             && work.iter().all(|work| work.has_begun)
             && 2 * work.iter().filter(|work| work.is_waiting(now)).count() >= work.len(),
         usual_disk_spell_s,
-        have_disks_slowed: pace.have_disks_slowed(),
+        have_all_slowed: pace.have_all_slowed(now),
     };
     harmless.excuse(&mut found, suspects, &look);
     let first = found.first_key_value().map(|(&rank, symptoms)| (&members[rank].0, symptoms.clone()));
@@ -505,12 +536,18 @@ fn stall(JobEntry { record, live }: &JobEntry, now: Instant) -> Option<Stall> {
         suspects: suspects.iter().map(|(id, suspect)| (id, &suspect.symptoms[0])).collect(),
         interruption: live.interruption.as_ref().map(|interruption| interruption.cause.as_str()),
     };
-    let stall = waiting(*waited_s).stall()?;
+    let stall = waiting(*waited_s).stall();
     if usual_s.is_some() {
-        return Some(stall);
+        return stall;
     }
     let state_bytes = state_bytes_per_host(live, live.grant.len());
-    waiting(progress::untimed_wait_s(*waited_s, live.health.last_progress.1, state_bytes)).stall()
+    let untimed = |in_vain_s| waiting(progress::untimed_wait_s(*waited_s, in_vain_s, state_bytes));
+    let for_links_s = live.health.waited_for_links_s;
+    stall.and_then(|_| untimed(live.health.last_progress.1).stall()).or_else(|| {
+        // Work that only trickles in does not count as advancing.
+        let trickles = for_links_s > TRICKLES_FROM_SHARE * waited_s;
+        Waiting { is_advancing: false, ..untimed(for_links_s) }.stall().filter(|_| trickles)
+    })
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use trimtab_checkpoint::saved::{
     Manifest, Site, Spread, drop_log, history, repair_targets, scattered_copysets,
 };
 use trimtab_job::Job;
-use trimtab_job::placement::{HostShape, OwnerHint, Placement, SavePlan};
+use trimtab_job::placement::{Chunks, HostShape, OwnerHint, Placement, SavePlan};
 use trimtab_protocol::{Assignment, DropLogEnd, Head, HostInfo, LastRank, Role};
 
 use crate::inventory::{HostInventory, Inventory};
@@ -65,7 +65,7 @@ pub(crate) fn assignments(
         Some(role) => (role.mesh_id, role.placement.clone()),
         None => (
             mesh_id(term, format_args!("{} {}", generation.job, generation.number)),
-            placement(job, &generation.job, &trainers, &sources),
+            placement(&job.to_plan_after(record.saved_step()), &generation.job, &trainers, &sources),
         ),
     };
     // A successor's leavers stay until it has read, and training no longer needs their links.
@@ -103,6 +103,23 @@ pub(crate) fn assignments(
         let open = drop_log::still_open(log).iter().map(|file| (file.clone(), inventory.readable_from(file)));
         DropLogEnd { bytes: log.iter().map(|file| file.bytes).sum(), open_files: open.collect() }
     };
+    let (chunks, site_of) = (Chunks::of(job), BTreeMap::from_iter(hosts.iter().map(|it| &it.peer).zip(0..)));
+    // These must not depend on the owner, or a file would be copied for each of its chunks.
+    let frozen_holders = |source: &Source| {
+        let having = BTreeSet::from_iter(source.holders().filter_map(|peer| site_of.get(peer).copied()));
+        let mut chosen = repair_targets(&sites, &[], |site| having.contains(&site), job.spec.save.copies);
+        let is_writable = |site: usize| writable.contains_key(&hosts[site].peer);
+        chosen.extend(repair_targets(&sites, &chosen, is_writable, job.spec.save.copies));
+        chosen
+    };
+    let holders_to_go_on = |source: &Source, copyset: &[usize]| {
+        if !chunks.is_frozen(source.index) {
+            return log_holders(source, &writable, copyset, &sites);
+        }
+        let (chosen, copies) = (frozen_holders(source), copyset.len());
+        let spread = |set: &[usize]| Spread::of(set.iter().map(|&site| sites[site]), copies);
+        spread(&chosen).covers(&spread(copyset)).then(|| peers(&chosen))
+    };
     let assign = |(rank, copysets): (usize, &Vec<Vec<usize>>)| Assignment {
         generation: generation.clone(),
         role: Role {
@@ -123,7 +140,7 @@ pub(crate) fn assignments(
         state_copysets: copysets.iter().map(peers).collect(),
         log_holders: (sources[rank].iter().filter(|_| plan.builds_on_earlier_files()))
             .map(|source| planned_copies.added_to(source))
-            .filter_map(|it| Some((it.index, log_holders(&it, &writable, &copysets[0], &sites)?)))
+            .filter_map(|it| Some((it.index, holders_to_go_on(&it, &copysets[0])?)))
             .collect(),
         saved_step: record.saved_step(),
         saved_manifest: record.saved.as_ref().map(|saved| saved.manifest.clone()),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
-use trimtab_protocol as protocol;
+use trimtab_job::placement::change_in_groups;
 use trimtab_protocol::{CommitAck, Fault};
 
 use crate::cause;
@@ -56,13 +56,18 @@ impl State {
         let (commit_ack, live) =
             (CommitAck { step, pinned: entry.pinned_steps().collect() }, &mut entry.live);
         let spec = &entry.record.submission.job.spec;
+        live.wind_down.follow_ramp(change_in_groups(
+            &entry.record.submission.job,
+            generation.members.len(),
+            [steps[0].step - 1, step],
+        ));
         live.health.note_commit(now, &steps, &spec.save);
         if spec.tokens_at(spec.save.next_after(step, spec.steps)) != spec.tokens_at(steps[0].step) {
             live.health.forget_pace();
         }
         (live.failures, live.suspicion.refusals, live.strikes.kills, live.trail, live.trouble) =
             Default::default();
-        live.awaits_first_step = false;
+        (live.awaits_first_step, live.spot_losses) = (false, None);
         if live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
             live.strikes.hosts.clear();
         }
@@ -80,8 +85,8 @@ impl State {
             live.recent.clear();
         }
         steps.into_iter().for_each(|record| push_bounded(&mut live.recent, record, RECENT_RECORDS));
-        let committed = protocol::Order::Committed(generation.id.clone(), commit_ack);
-        self.order([Order::Tell(generation.members[0].clone(), committed), Order::ShowProgress]);
+        self.acknowledge(generation, commit_ack);
+        self.order([Order::ShowProgress]);
         self.wind_down_after_commit(&generation.id.job, now);
     }
 
@@ -112,6 +117,9 @@ impl State {
                 (format!("host {} does not say what its disk holds", hosts[0]), false)
             }
             Ending::Lost(hosts) => {
+                if hosts.iter().any(|id| self.hosts.get(id).is_some_and(|host| host.is_spot())) {
+                    self.job(job).live.spot_losses.get_or_insert((0, Instant::now())).0 += 1;
+                }
                 let losses = self.count_losses(job, &hosts);
                 let seconds = standstill.map(|it| (it.end - it.start).as_secs());
                 (seconds.map_or(losses, |it| format!("the leading server stood still for {it} s")), false)
@@ -221,12 +229,10 @@ impl State {
     /// Failed links are probed before anybody is blamed, unless a slow host explains them.
     fn investigate_or_judge(&mut self, job: &JobId, faults: Vec<(HostId, Fault)>, began_at: Instant) {
         let reported = blame::failed_links(&faults, self.jobs[job].live.failures > 0);
-        self.job(job).live.health.note_failed_links(&reported);
-        let ends = Vec::from_iter(reported.iter().flat_map(|(reporter, peer)| [reporter, peer]));
         if reported.is_empty() {
             return self.judge(job, &faults, began_at);
         }
-        if health::leave_out_if_slow(self, job, &ends) {
+        if health::leave_out_slow_ends(self, job, &reported) {
             self.judge(job, &faults, began_at);
             return self.order([Order::Next(Duty::ProbeTheRest(reported))]);
         }

@@ -16,6 +16,7 @@ pub(crate) struct Draft {
     /// Counts that generation's drafts.
     pub serial: u32,
     pub job: Arc<Job>,
+    pub saved_step: u64,
     pub reference: Option<SelfTest>,
     /// By rank.
     pub members: Vec<(HostInfo, Option<LastRank>)>,
@@ -47,7 +48,7 @@ impl Draft {
             job: job.clone(),
             data_roots: data_roots.clone(),
             members: trainers.iter().map(|(info, _)| info.peer.clone()).collect(),
-            placement: placement(job, &predecessor.job, &trainers, &[]),
+            placement: placement(&job.to_plan_after(self.saved_step), &predecessor.job, &trainers, &[]),
             rank: 0,
             logs_gradients: plan(job, trainers.len()).has_log(),
             confirm_step: None,

@@ -16,12 +16,17 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::policy::{Claim, Grant};
 use crate::record::JobRecord;
 use crate::state::health::links;
-use crate::state::jobs::suitability::{has_holders, offers};
+use crate::state::jobs::suitability::{has_holders, hosts_to_spare, offers};
 use crate::state::jobs::wind_down::Wait;
 use crate::state::{HostEntry, JobEntry, Live, Order, State, Task};
 
 /// How long a new leader keeps a job's hosts for it while some of them are yet to report.
 const RESERVED_FOR: Duration = Duration::from_secs(15);
+/// Two in a row can be chance.
+const SPOT_LOSSES_MAX: u32 = 3;
+/// A large job loses many spot hosts within each step, and still finishes it.
+const SAVES_AWAITED: f64 = 4.0;
+const UNTIMED_SAVE_AWAITED_S: f64 = 300.0;
 
 impl State {
     /// Brings the grants up to date, and orders a driver for each, and probes for the hosts that are to join one.
@@ -119,6 +124,9 @@ impl State {
             if wait.is_allowed && !entry.is_worth_changing_to(&ready, now) {
                 ready.clone_from(&entry.live.grant);
             }
+            if let Some(survivors) = survivors_with_the_model(entry, &ready).filter(|_| !wait.is_allowed) {
+                ready = survivors;
+            }
             let live = &mut entry.live;
             let is_kept = |host: &HostId| target.binary_search(host).is_ok();
             // Hosts that keep coming back must not end each generation before it has saved a step.
@@ -172,11 +180,23 @@ fn ready_hosts(live: &Live, target: &[HostId], in_use: &BTreeSet<HostId>) -> Vec
     if proven.len() >= live.hosts_needed { proven } else { free }
 }
 
+/// Those of the `ready` hosts on which a job with its own code restarts after a fault, if they are enough. Any other would first
+/// have to build the model, which it can do in a hand-over, while these train.
+fn survivors_with_the_model(JobEntry { record, live }: &JobEntry, ready: &[HostId]) -> Option<Vec<HostId>> {
+    let is_restart = live.interruption.is_some() && record.saved_step() > 0;
+    // A step is confirmed by other hosts than those that computed it.
+    if !record.submission.job.runs_code() || !is_restart || live.suspicion.unconfirmed.is_some() {
+        return None;
+    }
+    let survivors = Vec::from_iter(ready.iter().filter(|id| live.grant.binary_search(id).is_ok()).cloned());
+    (survivors.len() >= live.hosts_needed.max(1)).then_some(survivors)
+}
+
 fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {
     for JobEntry { record, live } in state.jobs.values_mut() {
         live.avoid.retain(|_, (until, _)| now < *until);
         live.full_disks.review(&state.hosts, live.grant.is_empty(), now);
-        if record.submission.job.runs_code() || record.submission.job.spec.has_keys_of_protocol_15() {
+        if record.submission.job.runs_code() || record.submission.job.spec.protocol_needed().is_some() {
             update_unsuitable(record, live, &state.hosts);
         }
     }
@@ -199,9 +219,11 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 has_full_disks: live.full_disks.reasons().next().is_some(),
                 held: held.into_iter().filter(usable).cloned().collect(),
                 hosts_had: live.grant.len().max(live.inherited.len()),
+                hosts_known: state.hosts.len().max(state.expected_hosts),
                 avoid: left_out
                     .into_keys()
                     .chain(unproven_hosts(live, &state.hosts, offered, now))
+                    .chain(new_spot_hosts_to_avoid(state, id, now))
                     .cloned()
                     .collect(),
             });
@@ -228,6 +250,28 @@ fn unproven_hosts<'a>(
     let unproven =
         hosts.iter().filter(|(id, host)| host.backoff.was_lost_lately() && !live.grant.contains(id));
     unproven.map(|(id, _)| id).collect()
+}
+
+/// The spot hosts that the job does not have, if such hosts keep vanishing before it saves. Each would have to load from the start,
+/// so until its next saved step it makes do with those that survive and with idle stable ones, as far as they are enough.
+fn new_spot_hosts_to_avoid<'a>(state: &'a State, job: &JobId, now: Instant) -> Vec<&'a HostId> {
+    let live = &state.jobs[job].live;
+    let patience_s =
+        live.health.usual_step().map_or(UNTIMED_SAVE_AWAITED_S, |(save_s, _)| SAVES_AWAITED * save_s);
+    let is_starved = |(losses, since): (u32, Instant)| {
+        losses >= SPOT_LOSSES_MAX && (now - since).as_secs_f64() > patience_s
+    };
+    if !live.spot_losses.is_some_and(is_starved) {
+        return Vec::new();
+    }
+    let is_new = |id: &HostId| state.hosts[id].is_spot() && live.grant.binary_search(id).is_err();
+    let left_out = live.left_out();
+    let others = state.jobs.iter().filter(|(id, _)| *id != job);
+    let taken =
+        BTreeSet::from_iter(others.flat_map(|(_, it)| it.live.grant.iter().chain(it.live.joining.keys())));
+    let is_at_hand = |id: &HostId| !is_new(id) && !left_out.contains_key(id) && !taken.contains(id);
+    let can_do_without = hosts_to_spare(state, job, is_at_hand).is_some();
+    state.hosts.keys().filter(|id| can_do_without && is_new(id)).collect()
 }
 
 /// Adds the hosts that may not run the job's code. A host that has restarted gets another try, as do all of them when the

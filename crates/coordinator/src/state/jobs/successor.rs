@@ -119,7 +119,9 @@ impl State {
         if let Some(successor) = &live.successor {
             let is_usable = |id| live.grant.binary_search(id).is_ok() || ready.binary_search(id).is_ok();
             let patience = if record.submission.job.runs_code() { PREPARING_CODE_MAX } else { PREPARING_MAX };
-            if !successor.is_due && !is_settled && now >= successor.asked_at + patience {
+            // A host's threads may be taken by the overdue step, which has deadlines of its own.
+            let are_busy = live.health.stall.is_some() && !successor.incumbents.awaited.is_empty();
+            if !successor.is_due && !is_settled && !are_busy && now >= successor.asked_at + patience {
                 self.give_up_successor(job, "its hosts are not ready in time");
             } else if !self.lost_sessions(&successor.sessions).is_empty()
                 || !is_settled
@@ -155,6 +157,7 @@ impl State {
             predecessor: live.wind_down.generation.clone()?,
             serial: live.wind_down.drafts,
             job: record.submission.job.clone(),
+            saved_step: record.saved_step(),
             reference: record.submission.reference.clone(),
             sessions: sessions.collect::<Option<_>>()?,
             members: trainers(self, job, &members),

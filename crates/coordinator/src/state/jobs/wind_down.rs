@@ -7,15 +7,18 @@
 //! - Every wait for a host to go is bounded. It ends when the job stalls, unless a notice bounds it and the leaver is not at fault.
 //! - Hosts that only join wait for as long as it takes.
 //! - A pause waits before it changes the job's record, so no step is saved after its answer.
+//! - While an order is ending a generation, its hosts get no commit ack that would let them run on into steps that nobody saves.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_protocol::{self as protocol, GenerationId, SaveOrder};
+use trimtab_protocol::{self as protocol, CommitAck, GenerationId, SaveOrder};
 
+use crate::state::jobs::generation::Generation;
 use crate::state::jobs::successor::STEPS_TO_HAND_OVER;
 use crate::state::jobs::suitability::has_a_new_domain;
 use crate::state::{JobEntry, Live, Order, State};
@@ -44,6 +47,9 @@ pub(crate) struct WindDown {
     pub is_overdue: bool,
     /// When a pause first asked for a save, so that its retries share one wait.
     pause_asked_at: Option<Instant>,
+    /// How many orders of clients are about to end it.
+    orders_under_way: u32,
+    withheld_ack: Option<CommitAck>,
     order: Option<SaveOrder>,
     /// The answer to that order.
     has_nothing_to_save: bool,
@@ -63,6 +69,8 @@ pub(crate) struct WindDown {
     pub(super) warm_hosts: BTreeSet<HostId>,
     /// Whether one has failed, so that no other is tried.
     pub(super) must_restart: bool,
+    /// Whether its batches have grown, so that the same hosts could form more replica groups.
+    has_outgrown_its_plan: bool,
 }
 
 impl WindDown {
@@ -88,10 +96,21 @@ impl WindDown {
         self.is_due() && !self.is_overdue && !self.must_restart && self.last_step.is_none()
     }
 
+    /// Has the job planned again if a commit brings a `change` in the groups that its ramp allows. Too many groups would break the
+    /// load promise, and a successor that is under way has the old plan, so neither is waited for.
+    pub(super) fn follow_ramp(&mut self, change: Ordering) {
+        self.is_overdue |= change.is_lt() || change.is_gt() && self.is_due();
+        self.has_outgrown_its_plan |= change.is_gt();
+    }
+
     pub fn ask_for_pause(&mut self, now: Instant) {
         if self.generation.is_some() {
             self.pause_asked_at.get_or_insert(now);
         }
+    }
+
+    pub fn begin_order(&mut self) {
+        self.orders_under_way += 1;
     }
 
     pub fn note_nothing_to_save(&mut self, saved_step: u64) {
@@ -131,6 +150,30 @@ impl JobEntry {
 }
 
 impl State {
+    pub(super) fn acknowledge(&mut self, generation: &Generation, commit_ack: CommitAck) {
+        let JobEntry { record, live: Live { wind_down, .. } } = self.job(&generation.id.job);
+        let spec = &record.submission.job.spec;
+        // Hosts that save the next step in any case wait for its commit instead.
+        let would_run_on = spec.save.next_after(commit_ack.step, spec.steps) > commit_ack.step + 1;
+        if wind_down.orders_under_way > 0 && wind_down.last_step.is_none() && would_run_on {
+            wind_down.withheld_ack = Some(commit_ack);
+        } else {
+            let committed = protocol::Order::Committed(generation.id.clone(), commit_ack);
+            self.order([Order::Tell(generation.members[0].clone(), committed)]);
+        }
+    }
+
+    /// If the generation is still there, it goes on. Any other order may be waiting for its next save.
+    pub fn end_order(&mut self, job: &JobId) {
+        let Some(wind_down) = self.jobs.get_mut(job).map(|entry| &mut entry.live.wind_down) else { return };
+        wind_down.orders_under_way = wind_down.orders_under_way.saturating_sub(1);
+        if let (Some(commit_ack), Some(generation), Some(rank_0)) =
+            (wind_down.withheld_ack.take(), wind_down.generation.clone(), wind_down.rank_0.clone())
+        {
+            self.order([Order::Tell(rank_0, protocol::Order::Committed(generation, commit_ack))]);
+        }
+    }
+
     /// Ends the generation if the step that has just been committed is its last, or if no later one is worth waiting for.
     pub(super) fn wind_down_after_commit(&mut self, job: &JobId, now: Instant) {
         let entry = self.job(job);
@@ -225,8 +268,10 @@ impl State {
         let is_held_back = ready != grant;
         wind_down.slow_hosts.retain(|id, _| leaving.binary_search(id).is_ok());
         wind_down.deadline = wind_down.slow_hosts.values().copied().chain(notice_ends_at).min();
-        wind_down.due_since =
-            wind_down.due_since.or(Some(now)).filter(|_| is_held_back || loses_a_host || gains_a_domain);
+        wind_down.due_since = wind_down
+            .due_since
+            .or(Some(now))
+            .filter(|_| is_held_back || loses_a_host || gains_a_domain || wind_down.has_outgrown_its_plan);
         wind_down.is_urgent = notice_ends_at.is_some() || wait.is_needed;
         wind_down.wants_a_successor = wind_down.may_hand_over()
             && wait.is_allowed

@@ -1,12 +1,20 @@
 //! The users of the pool and the hashes of their tokens.
 //!
-//! Invariant: tokens are only added and revoked, and a revocation is never undone. Two copies therefore merge
-//! in any order, and an old copy cannot bring a token back.
+//! Invariants:
+//! - Tokens are only added and revoked, and a revocation is never undone. Two copies therefore merge in any order, and an old
+//!   copy cannot bring a token back.
+//! - A revision leaves out the revocations that its checkpoint has. In case that file is lost, no earlier revision then adds a token.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use trimtab_metastore::budget::TOKENS_BYTES_MAX;
+
+/// A new checkpoint is written once a revision lists more.
+pub(super) const REVOCATIONS_PER_CHECKPOINT: usize = 2048;
+
+/// The hashes of revoked tokens.
+pub(crate) type Revocations = BTreeSet<String>;
 
 /// What one token stands for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +47,15 @@ impl Accounts {
         self.0.values().flatten()
     }
 
+    pub fn revocations(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().filter(|(_, account)| account.is_none()).map(|(hash, _)| hash)
+    }
+
+    pub fn without(&self, revocations: &Revocations) -> Self {
+        let others = self.0.iter().filter(|(hash, _)| !revocations.contains(*hash));
+        Self(others.map(|(hash, account)| (hash.clone(), account.clone())).collect())
+    }
+
     /// Whether they take their whole share of the register. A revocation only makes them shorter.
     pub fn is_full(&self) -> bool {
         let account_bytes = |account: &Account| account.user.len() + r#"{"user":"","is_admin":false}"#.len();
@@ -48,15 +65,24 @@ impl Accounts {
         self.0.iter().map(entry_bytes).sum::<usize>() >= TOKENS_BYTES_MAX
     }
 
-    /// Does nothing if there is no room, if the user has another token, or if this one was revoked.
+    /// Does nothing if the user has another token, or if this one was revoked.
     pub(super) fn add(&mut self, token_hash: blake3::Hash, account: &Account) {
-        if !self.is_full() && self.all().all(|other| other.user != account.user) {
+        if self.all().all(|other| other.user != account.user) {
             self.0.entry(token_hash.to_string()).or_insert_with(|| Some(account.clone()));
         }
     }
 
     pub(super) fn revoke(&mut self, user: &str) {
         self.0.values_mut().for_each(|entry| drop(entry.take_if(|account| account.user == user)));
+    }
+
+    pub(super) fn add_revocations<'a>(&mut self, hashes: impl IntoIterator<Item = &'a String>) {
+        self.0.extend(hashes.into_iter().map(|hash| (hash.clone(), None)));
+    }
+
+    /// Drops the tokens in force that a `later` list lacks, which were either revoked or never confirmed.
+    pub(super) fn limit_to(&mut self, later: &Self) {
+        self.0.retain(|hash, account| account.is_none() || later.0.contains_key(hash));
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -86,14 +112,5 @@ mod tests {
         new.merge(&old);
         old.merge(&new);
         assert_eq!((old.find(token), new.find(token)), (None, None));
-    }
-
-    #[test]
-    #[should_panic(expected = "revoked tokens keep their room for good")]
-    fn a_pool_that_has_revoked_all_its_tokens_may_issue_another() {
-        let revoked = (0..6000_u32).map(|number| (blake3::hash(&number.to_le_bytes()).to_string(), None));
-        let (mut accounts, token) = (Accounts(revoked.collect()), blake3::hash(b"token"));
-        accounts.add(token, &Account { user: "ada".into(), is_admin: false });
-        assert!(accounts.find(token).is_some(), "revoked tokens keep their room for good");
     }
 }

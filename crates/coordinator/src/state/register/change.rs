@@ -9,6 +9,7 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 use crate::record::JobRecord;
+use crate::state::register::accounts::REVOCATIONS_PER_CHECKPOINT;
 use crate::state::register::drains::DrainOrder;
 use crate::state::register::job_list::{CHANGES_PER_CHECKPOINT, Checkpoint};
 use crate::state::register::revision::Revision;
@@ -88,6 +89,7 @@ impl State {
     pub fn change_register(&mut self, change: Change<'_>) {
         let State { register, jobs, hosts, .. } = self;
         match change {
+            Change::AddAccount(..) if register.accounts_to_list().is_full() => {}
             Change::AddAccount(token_hash, account) => register.accounts.add(token_hash, account),
             Change::RevokeAccount(user) => register.accounts.revoke(user),
             Change::Readmit(host) => {
@@ -217,6 +219,7 @@ impl State {
             }
             Change::CheckpointRead(checkpoint) => {
                 if register.unread_checkpoint() == Some(checkpoint.file.id()) {
+                    register.accounts.add_revocations(&checkpoint.revocations);
                     register.checkpoint = Some(checkpoint);
                     register.list_jobs();
                 }
@@ -341,12 +344,21 @@ impl State {
         }
         self.obey_drain_orders();
         let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
-        let was_rewound = self.register.is_rewound;
+        let (was_rewound, had_quorum) = (self.register.is_rewound, self.register.has_quorum);
         self.register.review(&pool);
+        if self.register.has_quorum && !had_quorum && self.register.number() > 0 {
+            // The hosts that have joined until now are about to be shown, and must then have their votes.
+            let listed = BTreeSet::from_iter(self.register.head.hosts());
+            self.register.news += u64::from(!pool.hosts.is_subset(&listed));
+        }
         self.register.has_heard_every_host |= self.register.has_quorum && pool.absent.is_empty();
+        // Also for a job that has no record yet, since its witnesses will look whole by the time that it has one.
+        let is_unconfirmed = |id: &&JobId| self.jobs.get(id).is_none_or(|entry| !entry.live.is_current);
+        for id in Vec::from_iter(self.register.runs.keys().filter(is_unconfirmed).cloned()) {
+            self.register.find_old_witnesses(&id, &pool);
+        }
         let mut current = Vec::new();
         for (id, JobEntry { live, .. }) in self.jobs.iter().filter(|(_, entry)| !entry.live.is_current) {
-            self.register.find_old_witnesses(id, &pool);
             if !live.awaits_adoption && self.register.job_is_current(id, &pool) {
                 current.push(id.clone());
             }
@@ -399,11 +411,21 @@ impl State {
         }
     }
 
-    /// A new checkpoint of the list of jobs, if the head lists too many changes.
+    /// A new checkpoint, if the head lists too many changes of jobs or too many revocations.
     pub fn due_checkpoint(&self) -> Option<Checkpoint> {
-        let register = &self.register;
-        (register.is_settled() && register.head.jobs.len() > CHANGES_PER_CHECKPOINT)
-            .then(|| Checkpoint::new(register.head.number, register.next_list(&records(&self.jobs))))
+        let (register, head) = (&self.register, &self.register.head);
+        let has_many_revocations = head.accounts.revocations().count() > REVOCATIONS_PER_CHECKPOINT;
+        let moved =
+            register.accounts.revocations().filter(|_| has_many_revocations || head.lacks_revocations);
+        (register.is_settled() && (head.jobs.len() > CHANGES_PER_CHECKPOINT || has_many_revocations)).then(
+            || {
+                Checkpoint::new(
+                    head.number,
+                    register.next_list(&records(&self.jobs)),
+                    moved.cloned().collect(),
+                )
+            },
+        )
     }
 
     /// The pool as it is now, under the number of the newest revision.

@@ -17,6 +17,7 @@ use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_metastore::encode;
 
 use crate::record::{DesiredState, JobRecord, Saved};
+use crate::state::register::accounts::Revocations;
 use crate::state::register::run::Run;
 use crate::state::register::{JobRecords, register_id};
 
@@ -54,16 +55,32 @@ pub(crate) struct ListedJob {
     pub lost_generation: Option<u64>,
 }
 
-/// The whole list at some moment.
+/// The whole list at some moment, and the revocations that revisions have no room for.
 pub(crate) struct Checkpoint {
     pub file: File,
     pub jobs: JobList,
+    pub revocations: Revocations,
+}
+
+#[derive(Serialize, Deserialize)]
+struct CheckpointContent {
+    #[serde(flatten)]
+    jobs: JobList,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    revocations: Revocations,
 }
 
 impl Checkpoint {
     /// One that the revisions after this `number` can name.
-    pub fn new(number: u64, jobs: JobList) -> Self {
-        Self { file: File::new(register_id(), number, 0, Kind::JobList, encode(&jobs).into()), jobs }
+    pub fn new(number: u64, jobs: JobList, revocations: Revocations) -> Self {
+        let content = CheckpointContent { jobs, revocations };
+        let file = File::new(register_id(), number, 0, Kind::JobList, encode(&content).into());
+        Self { file, jobs: content.jobs, revocations: content.revocations }
+    }
+
+    pub fn from_file(file: File) -> Option<Self> {
+        let CheckpointContent { jobs, revocations } = serde_json::from_slice(file.bytes()).ok()?;
+        Some(Self { file, jobs, revocations })
     }
 }
 

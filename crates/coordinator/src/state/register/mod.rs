@@ -148,6 +148,17 @@ impl Register {
         &self.accounts
     }
 
+    /// The checkpoint that the next revision will name.
+    fn checkpoint_to_name(&self) -> Option<&Arc<Checkpoint>> {
+        self.next_checkpoint.as_ref().or(self.checkpoint.as_ref())
+    }
+
+    /// The accounts that it will list.
+    pub fn accounts_to_list(&self) -> Accounts {
+        self.checkpoint_to_name()
+            .map_or_else(|| self.accounts.clone(), |it| self.accounts.without(&it.revocations))
+    }
+
     pub fn safe_accounts(&self) -> Option<&Accounts> {
         self.safe_accounts.as_ref()
     }
@@ -403,9 +414,17 @@ impl Register {
         Finding::Behind
     }
 
-    /// Takes in the parts that only grow. Any revision may add to those, however old it is.
+    /// Takes in the parts that only grow. Any revision may add to those, however old it is, but see [`accounts`].
     fn merge(&mut self, revision: &Revision) {
-        self.accounts.merge(&revision.accounts);
+        let is_later = revision.number > self.head.number;
+        if is_later && revision.lacks_revocations {
+            self.accounts.limit_to(&revision.accounts);
+        }
+        if is_later || !self.head.lacks_revocations {
+            self.accounts.merge(&revision.accounts);
+        } else {
+            self.accounts.add_revocations(revision.accounts.revocations());
+        }
         self.quarantine.merge(&revision.quarantine);
         self.note_drain_orders_of(revision);
     }
@@ -427,7 +446,7 @@ impl Register {
             let Some(record) = records.get(id) else { continue };
             run.submission_version = run.submission_version.max(record.submission.version);
         }
-        let checkpoint = self.next_checkpoint.as_ref().or(self.checkpoint.as_ref());
+        let checkpoint = self.checkpoint_to_name();
         Revision {
             number: self.head.number,
             term_id,
@@ -439,7 +458,9 @@ impl Register {
                 None => self.next_list(records).changes_since(&JobList::default(), records),
             },
             checkpoint: checkpoint.map(|it| it.file.id().clone()),
-            accounts: self.accounts.clone(),
+            accounts: self.accounts_to_list(),
+            lacks_revocations: self.head.lacks_revocations
+                || checkpoint.is_some_and(|it| !it.revocations.is_empty()),
             quarantine: self.quarantine.clone(),
             import_steps: (!imports.is_empty()).then_some(import_steps),
             imports,

@@ -61,6 +61,9 @@ pub(crate) struct Revision {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checkpoint: Option<FileId>,
     pub accounts: Accounts,
+    /// Whether some are left out of `accounts`, because a checkpoint has had them. It is never unset.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_revocations: bool,
     #[serde(default, skip_serializing_if = "Quarantine::is_empty")]
     pub quarantine: Quarantine,
     /// The ids under which a restore from the archive has begun and not ended.

@@ -17,6 +17,8 @@ use crate::state::{HostEntry, State};
 
 /// With fewer, no voter may be lost.
 const VOTERS_MIN: usize = 3;
+/// File systems refuse a new file before the last block is taken.
+const FULL_BELOW_BYTES: u64 = 1 << 20;
 
 /// The first of them breaks ties.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -142,6 +144,17 @@ impl State {
     pub fn disks_for_a_revision(&self) -> usize {
         let counted = self.stable_hosts().filter(|(_, host)| !host.draining || host.session.is_some());
         counted.take(2).count().max(self.stable_hosts().take(1).count())
+    }
+
+    /// Whether the newest revision is not confirmed, and too many voters' disks are full for that.
+    pub fn lacks_room_for_a_revision(&self) -> bool {
+        !self.register.is_spread && self.are_most_disks_full()
+    }
+
+    /// Such disks may still take a revision, as those do that have only reached their `--disk-mib`.
+    pub fn are_most_disks_full(&self) -> bool {
+        let has_room = |id: &HostId| self.hosts[id].free_bytes.is_none_or(|free| free >= FULL_BELOW_BYTES);
+        self.is_majority(|_| true) && !self.is_majority(has_room)
     }
 
     /// Whether this draining host must stay for its vote. A pool of which no stable host stays has no majority to keep.

@@ -11,6 +11,7 @@ pub(crate) mod reach;
 mod standing;
 mod succession;
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,9 @@ pub(crate) struct Lease {
     /// Whether the holder would give way. See [`succession`].
     #[serde(default)]
     is_slow: bool,
+    /// Whether that is because it cannot call its hosts.
+    #[serde(default)]
+    is_barred: bool,
     /// How many hosts the holder has, if it would give way to a standby that more or better ones are calling.
     #[serde(default)]
     few_hosts: Option<usize>,
@@ -111,6 +115,7 @@ pub(crate) async fn win(
         term_id,
         beat: 0,
         is_slow: false,
+        is_barred: false,
         few_hosts: None,
         hosts_required: 0,
         format: POOL_FORMAT,
@@ -140,6 +145,7 @@ pub(crate) async fn win(
                     }
                     // It will not hand the lease back to a server that has too few hosts.
                     mine.hosts_required = rival.few_hosts.map_or(0, |hosts| hosts + 1);
+                    callers.note_leader(rival.is_barred);
                     if rival.is_slow || rival.few_hosts.is_some() && callers.all().count() > 0 {
                         standby.offer(&*config.store, &rival, &mine, [callers.all(), callers.steady()]).await;
                     }
@@ -172,9 +178,11 @@ pub(crate) async fn hold(
         let sent_at = Instant::now();
         renewals.note(sent_at - std::mem::replace(&mut last_sent_at, sent_at));
         let Attendance { present, just_lost, majority, is_short } = *reach.attendance.lock();
+        let is_barred = reach.is_barred.load(Relaxed);
         let next = Lease {
             beat: lease.beat + 1,
-            is_slow: renewals.are_late(),
+            is_slow: renewals.are_late() || is_barred,
+            is_barred,
             few_hosts: is_short.then_some(present + just_lost),
             hosts_required: present.min(majority.max(required_at_first)),
             ..lease.clone()
@@ -202,7 +210,8 @@ pub(crate) async fn hold(
 
 /// Names the `successor` in the lease, which it then takes at once. If that fails, this server runs again like any other.
 pub(crate) async fn give_way(store: &dyn MetaStore, held: &Lease, successor: &Lease) {
-    let why = if held.is_slow { "is slow" } else { "is cut off from hosts that are needed" };
+    let why =
+        if held.is_slow && !held.is_barred { "is slow" } else { "is cut off from hosts that are needed" };
     tracing::warn!("no longer leading: this server {why}, and gives way to {}", successor.server_id);
     let _ = store.swap(KEY, Some(&encode(held)), Some(&encode(successor))).await;
 }

@@ -4,19 +4,24 @@
 //! - A standby counts only hosts that it would accept, and that have a leader or have lacked one for some seconds.
 //! - A leader counts a lost host for longer than a standby does, so a host that dies is no reason to give way.
 //! - A leader whose hosts are still arriving does not count as cut off, so a large pool cannot keep changing its leader.
+//! - A leader that cannot call its hosts gives way only to a standby that can, so two such servers do not take turns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::HostId;
-use trimtab_net::{Acceptor, Purpose};
+use trimtab_checkpoint::files::Peer;
+use trimtab_net::{Acceptor, Endpoint, Purpose};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Hello, HostInfo, MESSAGE_BYTES_MAX};
 
@@ -33,11 +38,18 @@ const CALLS_APART_MAX: Duration = Duration::from_secs(2);
 const STEADY_CALLS_MIN: u32 = 8;
 /// A standby may go on counting a host for some seconds after the leader has last heard it.
 const LOST_HOST_COUNTS_FOR: Duration = Duration::from_secs(6);
+/// A host that has died or frozen has lost its session sooner than this.
+const BARRED_FOR: Duration = Duration::from_secs(6);
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const COUNT_EVERY: Duration = Duration::from_millis(500);
 
 /// The hosts that are calling a standby.
 #[derive(Default)]
-pub(crate) struct Callers(Mutex<BTreeMap<HostId, LatestCall>>);
+pub(crate) struct Callers {
+    calls: Mutex<BTreeMap<HostId, LatestCall>>,
+    /// Whether a host counts only if this server can call it too.
+    calls_back: AtomicBool,
+}
 
 struct LatestCall {
     at: Instant,
@@ -49,25 +61,37 @@ struct LatestCall {
 
 impl Callers {
     /// Hangs up on every host that calls, once it has said who it is.
-    pub async fn turn_away(&self, acceptor: &mut Acceptor) -> Infallible {
+    pub async fn turn_away(&self, acceptor: &mut Acceptor, endpoint: &Endpoint) -> Infallible {
         let mut hellos = JoinSet::new();
         loop {
             tokio::select! {
                 biased;
                 Some(hello) = hellos.join_next() => if let Ok(Some(hello)) = hello { self.note(hello) },
                 call = acceptor.next() => if let (Purpose::Control, connection) = call {
+                    let calling_back = self.calls_back.load(Relaxed).then(|| endpoint.clone());
                     hellos.spawn(async move {
                         let (_sender, mut receiver) = connection.split();
-                        Some(timeout(CALLS_APART_MAX, receiver.receive(MESSAGE_BYTES_MAX)).await.ok()?.ok()?.0)
+                        let hello: Hello = timeout(CALLS_APART_MAX, receiver.receive(MESSAGE_BYTES_MAX)).await.ok()?.ok()?.0;
+                        match calling_back {
+                            Some(endpoint) => can_call(&endpoint, &hello.info.peer).await.then_some(hello),
+                            None => Some(hello),
+                        }
                     });
                 },
             }
         }
     }
 
+    /// While the leader `is_barred` from calling its hosts, only those count that this server has called back.
+    pub fn note_leader(&self, is_barred: bool) {
+        if !self.calls_back.swap(is_barred, Relaxed) && is_barred {
+            self.calls.lock().clear();
+        }
+    }
+
     fn note(&self, Hello { numerics, info, leaderless_for, .. }: Hello) {
         if numerics == NUMERICS_VERSION {
-            let mut calls = self.0.lock();
+            let mut calls = self.calls.lock();
             let previous = calls.get(&info.peer.id).filter(|call| call.at.elapsed() <= CALLS_APART_MAX);
             let in_a_row = previous.map_or(1, |call| call.in_a_row.saturating_add(1));
             calls.insert(
@@ -89,7 +113,7 @@ impl Callers {
 
     fn roster(&self, in_a_row_min: u32) -> Roster {
         let mut roster = Roster::default();
-        for call in self.0.lock().values().filter(|call| call.at.elapsed() <= CALLS_APART_MAX) {
+        for call in self.calls.lock().values().filter(|call| call.at.elapsed() <= CALLS_APART_MAX) {
             match call.leaderless_for {
                 None => roster.led.push(call.info.peer.id.clone()),
                 Some(time) if time >= ABSENT_FOR && call.in_a_row >= in_a_row_min => {
@@ -118,6 +142,8 @@ pub(crate) struct Attendance {
 #[derive(Default)]
 pub(crate) struct Reach {
     pub attendance: Mutex<Attendance>,
+    /// Whether it lacks a majority only because it cannot call hosts that have called it.
+    pub is_barred: AtomicBool,
     pub roll_call: Notify,
     pub term: OnceLock<Weak<Term>>,
     pub counters: Mutex<Counters>,
@@ -142,6 +168,38 @@ pub(crate) async fn count_hosts(term: &Arc<Term>, reach: &Reach) -> Infallible {
             term.handle(Event::RollCall);
         }
     }
+}
+
+/// Keeps [`Reach::is_barred`] current. A host that lists no files may only have a disk that hangs, so it is called to find out.
+pub(crate) async fn call_hosts(term: &Term, reach: &Reach) -> Infallible {
+    let mut barred_since = None;
+    loop {
+        sleep(COUNT_EVERY).await;
+        let (present, unlisted) = {
+            let state = term.state();
+            let present = state.hosts.iter().filter(|(_, host)| host.session.is_some());
+            let unlisted = present.clone().filter(|(_, host)| !host.is_listed);
+            let unlisted = unlisted.filter_map(|(id, _)| Some(state.session(id)?.info.peer.clone()));
+            (BTreeSet::from_iter(present.map(|(id, _)| id.clone())), Vec::from_iter(unlisted))
+        };
+        let are_needed = |peers: &[&Peer]| {
+            let (state, ids) = (term.state(), BTreeSet::from_iter(peers.iter().map(|peer| &peer.id)));
+            state.is_majority(|id| present.contains(id))
+                && !state.is_majority(|id| present.contains(id) && !ids.contains(id))
+        };
+        let mut silent = Vec::from_iter(&unlisted);
+        // Hosts that have just arrived are listed within a moment.
+        if barred_since.is_some_and(|since: Instant| since.elapsed() >= CALL_TIMEOUT) {
+            let call = async |peer| (!can_call(&term.config.endpoint, peer).await).then_some(peer);
+            silent = join_all(silent.into_iter().map(&call)).await.into_iter().flatten().collect();
+        }
+        barred_since = are_needed(&silent).then(|| barred_since.unwrap_or_else(Instant::now));
+        reach.is_barred.store(barred_since.is_some_and(|since| since.elapsed() >= BARRED_FOR), Relaxed);
+    }
+}
+
+async fn can_call(endpoint: &Endpoint, peer: &Peer) -> bool {
+    timeout(CALL_TIMEOUT, endpoint.dial(&peer.address, Purpose::Files)).await.is_ok_and(|it| it.is_ok())
 }
 
 fn present_and_just_lost(state: &State) -> (usize, usize) {

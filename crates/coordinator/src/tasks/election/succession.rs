@@ -1,7 +1,7 @@
 //! A leader that is slow, but never silent for long enough to lose its lease, gives it to a standby.
 //!
 //! The leader says in the lease that its renewals are late. A standby whose own writes to the store are prompt then offers
-//! itself, and the leader ends its term and names that standby in the lease.
+//! itself, and the leader ends its term and names that standby in the lease. A leader that cannot call its hosts counts as slow.
 //!
 //! A leader that has lost most of its hosts, or one that a job needs, does the same. Then a standby that more hosts are
 //! calling offers itself, even a slow one, and so does a prompt one that has a host which the leader lacks. The offer names its
@@ -162,6 +162,7 @@ mod tests {
             term_id: 7,
             beat: 1,
             is_slow: false,
+            is_barred: false,
             few_hosts: Some(3),
             hosts_required: 0,
         };

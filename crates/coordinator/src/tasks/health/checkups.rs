@@ -83,6 +83,8 @@ pub(crate) async fn follow(term: &Arc<Term>, case: &Case) {
 struct Results {
     own_s: VecDeque<f64>,
     controls_s: VecDeque<f64>,
+    /// How often the test was made shorter, since a healthy host could not finish it either.
+    times_shortened: u32,
 }
 
 impl Results {
@@ -143,9 +145,14 @@ pub(super) async fn time_test(term: &Term, address: &str, test: &Test) -> f64 {
     timeout(TEST_TIMEOUT, ask).await.ok().flatten().unwrap_or(f64::INFINITY)
 }
 
+/// The nearest length that a test can have.
+pub(super) fn tested_bytes(bytes: u64) -> u64 {
+    bytes.clamp(TEST_BYTES_MIN, TEST_BYTES_MAX as u64)
+}
+
 /// The seconds to move about `bytes` between the hosts at two addresses.
 pub(super) async fn time_transfer(term: &Term, from: &str, to: &Arc<str>, bytes: u64) -> f64 {
-    let bytes = bytes.clamp(TEST_BYTES_MIN, TEST_BYTES_MAX as u64) as usize / 2;
+    let bytes = tested_bytes(bytes) as usize / 2;
     time_test(term, from, &Test::Link { peer: to.clone(), round_trips: 1, bytes }).await
 }
 
@@ -175,11 +182,12 @@ async fn passes_tests(
         }
     }
     let Some([control, peer]) = healthy else { return true };
-    let bytes = case.bytes_per_step.clamp(TEST_BYTES_MIN, TEST_BYTES_MAX as u64) as usize;
+    let bytes = tested_bytes(case.bytes_per_step) as usize;
+    let link_bytes = tested_bytes(bytes as u64 >> (2 * results[2].times_shortened)) as usize;
     let tests = [
         (Part::Disk, Test::Disk { bytes }),
         (Part::Link, Test::Link { peer: peer.clone(), round_trips: SMALL_ROUND_TRIPS, bytes: 0 }),
-        (Part::Link, Test::Link { peer, round_trips: 1, bytes: bytes / 2 }),
+        (Part::Link, Test::Link { peer, round_trips: 1, bytes: link_bytes / 2 }),
     ];
     for ((part, test), results) in
         tests.into_iter().zip(results).filter(|((part, _), _)| case.parts.contains(part))
@@ -187,6 +195,11 @@ async fn passes_tests(
         // A control takes a little from a running job, so there are fewer once the usual result is known.
         if results.controls_s.len() < RESULTS_KEPT || round.is_multiple_of(RESULTS_KEPT) {
             keep(&mut results.controls_s, seconds(&control, &test).await, CONTROLS_KEPT);
+        }
+        let is_long = matches!(test, Test::Link { bytes, .. } if 2 * bytes as u64 > TEST_BYTES_MIN);
+        if is_long && results.controls_s.iter().all(|seconds| seconds.is_infinite()) {
+            *results = Results { times_shortened: results.times_shortened + 1, ..Results::default() };
+            return false;
         }
         let mut own_s = seconds(&patient, &test).await;
         if !results.is_normal(own_s) && own_s.is_finite() {

@@ -40,6 +40,8 @@ const RECORD_BYTES_PARSED_IN_PLACE: usize = 256 << 10;
 /// So many of a generation's first commits supersede the steps of an earlier one, which only the repairer removes.
 const COMMITS_OVER_OLD_STEPS: u64 = 2;
 const REMOVALS_AWAITED_FOR: Duration = Duration::from_secs(3);
+/// A long notice must not stop a job whose hand-over cannot succeed.
+const LAST_COPIES_AWAITED_FOR: Duration = Duration::from_secs(25);
 const POLL: Duration = Duration::from_millis(50);
 
 struct Driver<'a> {
@@ -56,6 +58,7 @@ pub(crate) async fn drive(term: &Arc<Term>, job: &JobId, duties: Vec<Duty>) -> R
     driver.carry_out_all(duties).await?;
     loop {
         term.handle(Event::Reschedule);
+        driver.await_last_copies().await;
         driver.await_joining_hosts().await;
         if term.state().jobs[job].live.grant.is_empty() {
             term.handle(Event::DriverStopped(job));
@@ -132,6 +135,18 @@ impl Driver<'_> {
             }
         }
         Ok(Vec::new())
+    }
+
+    /// Loading and saving would take the links that the saved step needs to outlast its holders.
+    async fn await_last_copies(&self) {
+        let began_at = Instant::now();
+        let must_wait = || {
+            let live = &self.term.state().jobs[self.job].live;
+            live.is_endangered && !live.grant.is_empty()
+        };
+        while must_wait() && began_at.elapsed() < LAST_COPIES_AWAITED_FOR {
+            sleep(POLL).await;
+        }
     }
 
     async fn await_joining_hosts(&self) {

@@ -5,28 +5,34 @@
 //!   the hand-over is repeated, for as long as the host stays.
 //! - Those inventories fence, so no removal that was decided earlier takes a copy that they count.
 //! - Each host sends its own files, and inventories are taken meanwhile, so none waits for another's copies.
+//! - All of it follows from what the hosts report, so a new leader goes on even with the copies that are half sent.
+//! - Content that forks share travels once. Its other names become links.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Fuse, FusedFuture};
+use futures::future::{Fuse, FusedFuture, join};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::HostId;
-use trimtab_checkpoint::files::FileId;
+use trimtab_checkpoint::files::{FileId, Peer};
 
-use crate::inventory::{FailedRoutes, HostInventory, Inventory, Preferences, TIMEOUT};
+use crate::inventory::{FailedRoutes, HostInventory, Inventory, Preferences, TIMEOUT, link_key};
 use crate::state::{Event, Leaver};
 use crate::tasks::jobs::loadable::read_manifest;
 use crate::tasks::membership::last_copies::{Age, AtRisk, Newest, Risk, at_risk, prioritize, receivers};
-use crate::tasks::membership::transfers::{Parcel, Transfer, Transfers};
+use crate::tasks::membership::pace::Pace;
+use crate::tasks::membership::transfers::{Parcel, Routes, Transfer, Transfers};
 use crate::tasks::term::Term;
 
 const MANIFESTS_AT_ONCE: usize = 16;
 /// Manifests only decide the order.
 const MANIFESTS_AWAITED_FOR: Duration = Duration::from_secs(1);
+/// Without an answer, a copy is at worst made twice.
+const ARRIVALS_AWAITED_FOR: Duration = Duration::from_secs(1);
+const ARRIVALS_PROTOCOL: u32 = 16;
 const LEAVERS_POLL: Duration = Duration::from_millis(50);
 const PAUSE_BETWEEN_INVENTORIES: Duration = Duration::from_secs(1);
 /// A disk that hangs may cost one part in so many of the time that is left.
@@ -47,6 +53,8 @@ struct HandOver {
     /// When the latest copy of each file ended, unless it is under way.
     attempts: BTreeMap<FileId, Option<Instant>>,
     transfers: Transfers,
+    /// Of the hosts that have last copies of saved steps.
+    paces: BTreeMap<HostId, Pace>,
     /// By the name of the manifest.
     newest: BTreeMap<FileId, Arc<Newest>>,
     failed_routes: FailedRoutes,
@@ -57,6 +65,7 @@ struct Survey {
     inventory: Inventory,
     has_receivers: bool,
     files: Vec<AtRisk>,
+    arrivals: Routes,
     newest: BTreeMap<FileId, Arc<Newest>>,
 }
 
@@ -81,6 +90,7 @@ pub(crate) async fn run(term: &Arc<Term>) {
             }
         }
         copies.extend(work.begin_copies(term));
+        work.judge_paces(term);
         tokio::select! {
             biased;
             survey = &mut surveying => {
@@ -106,8 +116,14 @@ impl HandOver {
         let (handed_over, mut known) =
             (BTreeSet::from_iter(self.attempts.keys().cloned()), self.newest.clone());
         let leavers = BTreeSet::from_iter(self.leavers.iter().map(|it| it.id.clone()));
+        // Once copies are under way nothing waits for a manifest, and each read that is given up wastes their link.
+        let manifests_awaited_for =
+            if self.attempts.is_empty() { MANIFESTS_AWAITED_FOR } else { hosts.patience };
+        let is_first = self.inventory.is_none();
         async move {
-            let inventory = hosts.fill(None, |id| leavers.contains(id), true, false).await;
+            let arrivals = async { if is_first { arrivals(term).await } else { BTreeMap::new() } };
+            let (inventory, arrivals) =
+                join(hosts.fill(None, |id| leavers.contains(id), true, false), arrivals).await;
             let receivers = receivers(&term.state());
             let inventory = inventory.counting_only(|host| receivers.contains(&host.peer.id));
             let mut files = at_risk(&term.state(), &inventory, &receivers, |file| handed_over.contains(file));
@@ -122,20 +138,37 @@ impl HandOver {
             };
             let reads = Vec::from_iter(manifests.iter().filter(|name| !known.contains_key(name)).map(read));
             let reads = stream::iter(reads).buffer_unordered(MANIFESTS_AT_ONCE);
-            let read = reads.take_until(sleep(MANIFESTS_AWAITED_FOR)).collect::<Vec<_>>().await;
+            let read = reads.take_until(sleep(manifests_awaited_for)).collect::<Vec<_>>().await;
             known.extend(read.into_iter().flatten());
-            prioritize(&mut files, &known.iter().map(|(name, it)| (name.job.clone(), &**it)).collect());
-            Survey { inventory, has_receivers: !receivers.is_empty(), files, newest: known }
+            let suffices = |(name, newest): &(&FileId, &Arc<Newest>)| {
+                let known_step = term.state().jobs.get(&name.job).map(|job| job.known_step());
+                known_step.is_some_and(|step| newest.suffices(step, &inventory))
+            };
+            let sufficient = known.iter().filter(suffices).map(|(name, _)| &name.job).collect();
+            prioritize(
+                &mut files,
+                &known.iter().map(|(name, it)| (name.job.clone(), &**it)).collect(),
+                &sufficient,
+            );
+            Survey { inventory, has_receivers: !receivers.is_empty(), files, arrivals, newest: known }
         }
     }
 
     /// Replaces the queues, and lets the hosts go that are done.
-    fn take_in(&mut self, term: &Arc<Term>, Survey { inventory, has_receivers, files, newest }: Survey) {
+    fn take_in(&mut self, term: &Arc<Term>, survey: Survey) {
+        let Survey { inventory, has_receivers, files, arrivals, newest } = survey;
+        self.transfers.inherited.extend(arrivals);
+        self.transfers.lacks_reports = {
+            let state = term.state();
+            state.hosts.keys().filter_map(|id| state.session(id)).any(|it| it.protocol < ARRIVALS_PROTOCOL)
+        };
         let may_fit = |it: &&AtRisk| {
-            let has_room = |host: &HostInventory| !host.draining && host.free_bytes >= it.file.bytes;
+            let has_room = |host: &HostInventory| {
+                !host.draining && host.free_bytes >= it.file.bytes && (it.risk == Risk::Lost || !host.is_spot)
+            };
             !inventory.unanswered.is_empty() || inventory.hosts.iter().any(has_room)
         };
-        let last_copies = files.iter().filter(|it| it.risk == Risk::Lost);
+        let last_copies = files.iter().filter(|it| it.risk.is_of_a_last_copy());
         // A job that depends on its hosts' return in any case gains nothing by giving up a step.
         let is_vital = |it: &&AtRisk| {
             it.age == Age::Newest
@@ -144,11 +177,16 @@ impl HandOver {
         let stranded = BTreeSet::from_iter(
             last_copies.clone().filter(|it| !may_fit(it) && is_vital(it)).map(|it| &it.file.job),
         );
+        let last_copies = Vec::from_iter(
+            last_copies.filter(|it| !stranded.contains(&it.file.job) && (it.age != Age::Kept || may_fit(it))),
+        );
+        let (parcels, paced) =
+            (parcels(&files, &inventory), BTreeSet::from_iter(last_copies.iter().map(|it| &it.file)));
+        let is_paced =
+            |it: &&Parcel| it.is_last_copy_of_a_saved_step() && it.names().any(|name| paced.contains(name));
+        self.set_paces(parcels.iter().filter(is_paced));
         let jobs_with_last_copies = |age: Age| {
-            let counts = |it: &&AtRisk| {
-                it.age <= age && !stranded.contains(&it.file.job) && (it.age != Age::Kept || may_fit(it))
-            };
-            BTreeSet::from_iter(last_copies.clone().filter(counts).map(|it| it.file.job.clone()))
+            BTreeSet::from_iter(last_copies.iter().filter(|it| it.age <= age).map(|it| it.file.job.clone()))
         };
         let (endangered, unfinished) =
             (jobs_with_last_copies(Age::Newest), jobs_with_last_copies(Age::Unsaved));
@@ -163,16 +201,14 @@ impl HandOver {
         term.handle(Event::LastCopiesCounted(endangered, safe_steps));
         self.queues.clear();
         let mut worst_risks = BTreeMap::new();
-        for AtRisk { file, risk, age, leavers } in files {
-            for host in &leavers {
-                worst_risks.entry(host.clone()).or_insert(risk);
-                if risk != Risk::AwaitsRepair {
-                    self.queues.entry(host.clone()).or_default().push_back(Parcel {
-                        file: file.clone(),
-                        risk,
-                        age,
-                        senders: leavers.clone(),
-                    });
+        for parcel @ Parcel { risk, senders, .. } in &parcels {
+            for host in senders {
+                worst_risks
+                    .entry(host)
+                    .and_modify(|worst: &mut Risk| *worst = *risk.min(worst))
+                    .or_insert(*risk);
+                if *risk != Risk::AwaitsRepair {
+                    self.queues.entry(host.clone()).or_default().push_back(parcel.clone());
                 }
             }
         }
@@ -187,13 +223,35 @@ impl HandOver {
         (self.inventory, self.newest) = (Some(inventory.into()), newest);
     }
 
+    fn set_paces<'a>(&mut self, last_copies: impl Iterator<Item = &'a Parcel>) {
+        let mut due_bytes = BTreeMap::<&HostId, u64>::new();
+        for Parcel { file, senders, .. } in last_copies {
+            senders.iter().for_each(|host| *due_bytes.entry(host).or_default() += file.bytes);
+        }
+        self.paces.retain(|host, _| due_bytes.contains_key(host));
+        for Leaver { id, works_until, .. } in &self.leavers {
+            let Some(&bytes) = due_bytes.get(id) else { continue };
+            let begin = || Pace::new(*works_until, self.transfers.sent_bytes(id));
+            self.paces.entry(id.clone()).or_insert_with(begin).expect(bytes);
+        }
+    }
+
+    fn judge_paces(&self, term: &Arc<Term>) {
+        for (host, pace) in &self.paces {
+            if pace.is_behind(self.transfers.sent_bytes(host)) {
+                term.handle(Event::HandOverIsBehind(host));
+            }
+        }
+    }
+
     /// Each copy gives its number, and whether it has added a holder.
     fn begin_copies<'a>(&mut self, term: &'a Term) -> Vec<impl Future<Output = (usize, bool)> + use<'a>> {
         let mut copies = Vec::new();
         let Some(inventory) = self.inventory.clone() else { return copies };
-        self.queue_lagging_copies_again(&inventory);
+        // A copy that lags may be about to arrive. Until its repetition has begun, nothing keeps less urgent ones off its link.
+        let mut senders = self.queue_lagging_copies_again(&inventory);
         // Partners take their files by turns.
-        let mut senders = VecDeque::from_iter(self.queues.keys().cloned());
+        senders.extend(self.queues.keys().cloned());
         while let Some(sender) = senders.pop_front() {
             let Some(parcel) = self.next_parcel(&sender, &inventory) else { continue };
             let targets = targets(&inventory, parcel.file.bytes);
@@ -205,29 +263,36 @@ impl HandOver {
         copies
     }
 
-    /// Each goes to the next of its senders.
-    fn queue_lagging_copies_again(&mut self, inventory: &Inventory) {
-        let target_count = targets(inventory, 0).len();
+    /// Each goes to the next of its senders. Returns those.
+    fn queue_lagging_copies_again(&mut self, inventory: &Inventory) -> VecDeque<HostId> {
+        let (target_count, mut senders) = (targets(inventory, 0).len(), VecDeque::new());
         for Leaver { id, ends_at, .. } in &self.leavers {
             for parcel in self.transfers.take_lagging(id, *ends_at, target_count) {
-                self.attempts.insert(parcel.file.clone(), Some(inventory.begun_at));
+                self.attempts.extend(parcel.names().map(|name| (name.clone(), Some(inventory.begun_at))));
                 let next = parcel.senders.iter().find(|it| *it > id).unwrap_or(&parcel.senders[0]);
+                senders.push_back(next.clone());
                 self.queues.entry(next.clone()).or_default().push_front(parcel);
             }
         }
+        senders
     }
 
     fn next_parcel(&mut self, sender: &HostId, inventory: &Inventory) -> Option<Parcel> {
         let queue = self.queues.get_mut(sender)?;
         let is_seen = |ended_at: &Option<Instant>| ended_at.is_some_and(|at| at <= inventory.begun_at);
-        while self.transfers.may_begin(sender, queue.front()?) {
-            let parcel = queue.pop_front()?;
-            if self.attempts.get(&parcel.file).is_none_or(is_seen) {
-                self.attempts.insert(parcel.file.clone(), None);
-                return Some(parcel);
-            }
+        let is_due =
+            |parcel: &&Parcel| parcel.names().all(|name| self.attempts.get(name).is_none_or(is_seen));
+        while !is_due(&queue.front()?) {
+            queue.pop_front();
         }
-        None
+        if !self.transfers.may_begin(sender, queue.front()?)
+            || self.transfers.has_its_share(sender, queue.iter().filter(is_due))
+        {
+            return None;
+        }
+        let parcel = queue.pop_front()?;
+        self.attempts.extend(parcel.names().map(|name| (name.clone(), None)));
+        Some(parcel)
     }
 
     /// Says whether its sender has nothing else of that urgency left, so that a new inventory may show something done.
@@ -235,9 +300,55 @@ impl HandOver {
         let Some(Transfer { parcel, sender, .. }) = self.transfers.end(number, has_worked) else {
             return false;
         };
-        self.attempts.insert(parcel.file, Some(Instant::now()));
+        self.attempts.extend(parcel.names().map(|name| (name.clone(), Some(Instant::now()))));
         self.transfers.is_idle(&sender)
     }
+}
+
+/// One parcel for each content among the `files`, in the place of its first name.
+fn parcels(files: &[AtRisk], inventory: &Inventory) -> Vec<Parcel> {
+    let stable_holders = |file| {
+        let holders = inventory.lasting_holders(file).into_iter();
+        holders.filter(|&host| !inventory.hosts[host].is_spot && !inventory.hosts[host].in_backoff).count()
+    };
+    let mut safest_names = BTreeMap::from_iter(files.iter().map(|it| (link_key(&it.file), &it.file)));
+    for file in inventory.jobs.values().flat_map(BTreeMap::keys) {
+        if let Some(safest) = safest_names.get_mut(&link_key(file))
+            && stable_holders(file) > stable_holders(safest)
+        {
+            *safest = file;
+        }
+    }
+    let (mut parcels, mut places) = (Vec::<Parcel>::new(), BTreeMap::new());
+    for &AtRisk { ref file, risk, age, ref leavers } in files {
+        let place = *places.entry((link_key(file), risk, leavers)).or_insert(parcels.len());
+        if let Some(parcel) = parcels.get_mut(place) {
+            parcel.other_names.push(file.clone());
+            continue;
+        }
+        let twin =
+            Some(safest_names[&link_key(file)]).filter(|twin| stable_holders(twin) > stable_holders(file));
+        let (file, twin, senders) = (file.clone(), twin.cloned(), leavers.clone());
+        parcels.push(Parcel { file, other_names: Vec::new(), twin, risk, age, senders });
+    }
+    parcels
+}
+
+/// The copies that are on their way to stable hosts.
+async fn arrivals(term: &Term) -> Routes {
+    let present = term.present_hosts();
+    let ask = async |host: &HostInventory| {
+        let routes = term.files.arriving_at(&host.peer).await.unwrap_or_default();
+        let route =
+            |holders: Vec<Peer>| (holders.into_iter().map(|it| it.id).collect(), host.peer.id.clone());
+        Vec::from_iter(routes.into_iter().map(|(file, holders)| (file, route(holders))))
+    };
+    let may_have_some = |host: &&HostInventory| {
+        let can_say = term.state().session(&host.peer.id).is_some_and(|it| it.protocol >= ARRIVALS_PROTOCOL);
+        can_say && host.stays() && !host.is_spot
+    };
+    let answers = FuturesUnordered::from_iter(present.hosts.iter().filter(may_have_some).map(ask));
+    answers.take_until(sleep(ARRIVALS_AWAITED_FOR)).concat().await.into_iter().collect()
 }
 
 /// The hosts that are first choice for a last copy of so many bytes.
@@ -253,16 +364,31 @@ fn targets(inventory: &Inventory, bytes: u64) -> Vec<&HostId> {
 async fn copy(
     term: &Term,
     inventory: &Inventory,
-    Transfer { parcel, sender, target, follows_a_failure, .. }: Transfer,
+    Transfer { parcel, sender, target, has_one_source, arrived_bytes, .. }: Transfer,
 ) -> bool {
     let Parcel { file, risk, .. } = &parcel;
     let Ok(_copying) = term.copier.gate(&file.job).try_read_owned() else { return false };
     let index_of = |id: HostId| inventory.hosts.iter().position(|host| host.peer.id == id);
     let (copies, target) =
         (if let Risk::ShortOf(copies) = risk { *copies } else { 1 }, target.and_then(index_of));
-    let is_only_source = target.is_some() && !follows_a_failure;
-    let preferences =
-        Preferences { twin: None, source: index_of(sender), is_only_source, targets: target.as_slice() };
-    inventory.replicate_with(file, None, copies, preferences).await.len()
-        > inventory.lasting_holders(file).len()
+    let is_only_source = target.is_some() && has_one_source;
+    let twin = parcel.twin.as_ref().map(|twin| (twin, inventory.lasting_holders(twin)));
+    let preferences = Preferences {
+        twin: twin.as_ref().map(|(twin, holders)| (*twin, &holders[..])),
+        source: index_of(sender),
+        is_only_source,
+        targets: target.as_slice(),
+        arrived_bytes: Some(&arrived_bytes),
+    };
+    let holders = inventory.replicate_with(file, None, copies, preferences).await;
+    if holders.len() <= inventory.lasting_holders(file).len() {
+        return false;
+    }
+    for name in &parcel.other_names {
+        if let Ok(_copying) = term.copier.gate(&name.job).try_read_owned() {
+            let as_a_link = Preferences { twin: Some((file, &holders)), ..Preferences::default() };
+            inventory.replicate_with(name, None, copies, as_a_link).await;
+        }
+    }
+    true
 }

@@ -43,6 +43,11 @@ pub(super) enum Age {
     Older,
 }
 
+/// The least goes first. A last copy of a newer step is as urgent if a spot host has it too.
+pub(super) fn urgency(risk: Risk, age: Age) -> (bool, Age, Risk) {
+    (!risk.is_of_a_last_copy(), age, risk)
+}
+
 /// A file that some hosts should not leave without.
 pub(super) struct AtRisk {
     pub file: FileId,
@@ -72,6 +77,11 @@ impl Newest {
 
     fn needs(&self, file: &FileId) -> bool {
         file.kind == Kind::Submission || file.step >= self.step || self.files.contains(file)
+    }
+
+    /// Whether it is the job's `known_step`, and can be read from the files that its manifest names.
+    pub fn suffices(&self, known_step: u64, inventory: &Inventory) -> bool {
+        self.step == known_step && self.files.iter().all(|file| !inventory.holders(file).intact.is_empty())
     }
 }
 
@@ -144,8 +154,13 @@ fn may_be_saved(state: &State, file: &FileId) -> bool {
     }
 }
 
-/// Puts the most urgent first, and small jobs before large ones. Drops what may be garbage, unless it is a last copy.
-pub(super) fn prioritize(files: &mut Vec<AtRisk>, newest: &BTreeMap<JobId, &Newest>) {
+/// Puts the most urgent first, and small jobs before large ones. Drops what may be garbage, unless it is a last copy. The steps of
+/// the `sufficient` jobs need only the files that their manifests name.
+pub(super) fn prioritize(
+    files: &mut Vec<AtRisk>,
+    newest: &BTreeMap<JobId, &Newest>,
+    sufficient: &BTreeSet<&JobId>,
+) {
     let is_of_newest_step =
         |file: &FileId| file.kind != Kind::Log && newest.get(&file.job).is_none_or(|it| it.needs(file));
     files.retain(|AtRisk { file, risk, .. }| {
@@ -154,15 +169,37 @@ pub(super) fn prioritize(files: &mut Vec<AtRisk>, newest: &BTreeMap<JobId, &Newe
             || newest.get(&file.job).is_some_and(|it| it.retained_steps.contains(&file.step))
     });
     let mut newest_bytes = BTreeMap::<JobId, u64>::new();
-    for AtRisk { file, .. } in files.iter().filter(|it| is_of_newest_step(&it.file)) {
-        *newest_bytes.entry(file.job.clone()).or_default() += file.bytes;
+    for AtRisk { file, age, .. } in files.iter_mut().filter(|it| is_of_newest_step(&it.file)) {
+        // Whole forms repeat the step. Only the next one can depend on them.
+        let is_unnamed = |it: &&Newest| file.step == it.step && !it.files.contains(file);
+        if file.kind.is_state()
+            && sufficient.contains(&file.job)
+            && newest.get(&file.job).is_some_and(is_unnamed)
+        {
+            *age = Age::Unsaved;
+        } else {
+            *newest_bytes.entry(file.job.clone()).or_default() += file.bytes;
+        }
     }
     files.iter_mut().filter(|it| !is_of_newest_step(&it.file)).for_each(|it| {
         let is_kept = newest.get(&it.file.job).is_some_and(|job| Some(it.file.step) <= job.last_kept_step);
         it.age = if is_kept { Age::Kept } else { Age::Older };
     });
+    // On a busy link a manifest may not arrive in time. Earlier state may then be needed or not, and must not delay the latest.
+    let is_unplaced =
+        |it: &AtRisk| it.age == Age::Newest && it.file.kind.is_state() && !newest.contains_key(&it.file.job);
+    let mut latest_steps = BTreeMap::<JobId, u64>::new();
+    for AtRisk { file, .. } in files.iter().filter(|it| is_unplaced(it) && it.risk.is_of_a_last_copy()) {
+        let latest = latest_steps.entry(file.job.clone()).or_default();
+        *latest = file.step.max(*latest);
+    }
+    for it in
+        files.iter_mut().filter(|it| is_unplaced(it) && Some(&it.file.step) < latest_steps.get(&it.file.job))
+    {
+        it.age = Age::Kept;
+    }
     files.sort_by_cached_key(|AtRisk { file, risk, age, .. }| {
         let job_bytes = newest_bytes.get(&file.job).copied().unwrap_or(0);
-        (*risk, *age, job_bytes, file.job.clone(), Reverse(file.step))
+        (urgency(*risk, *age), job_bytes, file.job.clone(), Reverse(file.step))
     });
 }

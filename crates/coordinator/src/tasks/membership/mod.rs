@@ -1,14 +1,15 @@
 //! Tracks the hosts of the pool, and serves the control connection of each.
 //!
 //! Invariants:
-//! - A host is present exactly while its session is open. A new connection with the same id ends the old
-//!   session, so a restart is always noticed. If the old process then connects again, two processes share the
-//!   id, and it is refused.
+//! - A host is present exactly while its session is open. A new connection with the same id and address ends the old
+//!   session, so a restart is always noticed. One from another address is welcome only once the old session has ended, since it
+//!   may be another machine, which lacks the host's files.
 //! - The store records only which stable hosts exist, which are draining and by what order, and which are forgotten while the register
 //!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
 pub(crate) mod hand_over;
 mod last_copies;
+mod pace;
 mod transfers;
 
 use std::collections::BTreeMap;
@@ -39,6 +40,7 @@ const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has connected for this long.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
+const NAMESAKE_POLL: Duration = Duration::from_millis(50);
 const REMEMBER_EVERY: Duration = Duration::from_millis(500);
 
 /// Serves the connection of every host that calls.
@@ -73,6 +75,10 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let heartbeat_timeout = info.heartbeat_timeout;
     sender.set_timeout(Some(heartbeat_timeout));
     receiver.set_timeout(Some(heartbeat_timeout));
+    if timeout(heartbeat_timeout / 2, await_word_of_namesake(&term, &info.peer)).await.is_err() {
+        // The host calls again.
+        return;
+    }
     let greeting = greet(&term, numerics, &info.peer);
     if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
         return;
@@ -88,7 +94,6 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
         gone: gone.clone(),
         generation: None,
         orders,
-        displaced: None,
         notice: None,
         running,
     };
@@ -119,14 +124,27 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
              would differ; run the same version of trimtab on both"
         ));
     }
-    // A host that restarted at another address leaves no process that could reconnect, so this must be a
-    // duplicate id.
-    match term.state().session(&peer.id) {
-        Some(twin) if twin.displaced.as_ref() == Some(&peer.address) => Err(format!(
-            "the host at {} also calls itself {}; give each host an --id of its own",
-            twin.info.peer.address, peer.id
+    match namesake(&term.state(), peer) {
+        Some(session) => Err(format!(
+            "the host at {} also calls itself {}; stop it, or give each host an --id of its own",
+            session.info.peer.address, peer.id
         )),
-        _ => Ok(()),
+        None => Ok(()),
+    }
+}
+
+/// The session of a host that has the same id, and another address.
+fn namesake<'a>(state: &'a State, peer: &Peer) -> Option<&'a Session> {
+    state.session(&peer.id).filter(|session| session.info.peer.address != peer.address)
+}
+
+/// Waits until such a host has gone, or has shown that it still runs.
+async fn await_word_of_namesake(term: &Term, peer: &Peer) {
+    let began = Some(Instant::now());
+    let is_silent =
+        |state: &State| namesake(state, peer).is_some() && state.hosts[&peer.id].heard_at <= began;
+    while is_silent(&term.state()) {
+        sleep(NAMESAKE_POLL).await;
     }
 }
 

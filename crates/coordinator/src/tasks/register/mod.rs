@@ -8,4 +8,4 @@ pub(crate) mod upkeep;
 pub(crate) mod witness;
 
 pub use self::sync::note_restored_store;
-pub(crate) use self::sync::{load, observe, publish, publish_surely};
+pub(crate) use self::sync::{load, observe, publish, publish_afresh, publish_surely};

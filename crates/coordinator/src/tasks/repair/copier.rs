@@ -163,10 +163,21 @@ async fn copy(
         if only_in_generation.is_some_and(|it| it != term.state().jobs[&file.job].record.generation) {
             continue;
         }
-        let Ok(_copying) = term.copier.gate(&file.job).try_read_owned() else {
+        let (is_last_copy, has_notice) = {
+            let (state, holders) = (term.state(), inventory.holders(file).intact);
+            let has_notice = |&host: &usize| state.notice(&inventory.hosts[host].peer.id).is_some();
+            let all_go = holders.iter().all(|host| inventory.hosts[*host].draining || has_notice(host));
+            (file.kind.is_state() && !holders.is_empty() && all_go, holders.iter().any(has_notice))
+        };
+        // The hand-over sends such a file, and needs the link for that.
+        let gate =
+            term.copier.gate(&file.job).try_read_owned().ok().filter(|_| !(is_last_copy && has_notice));
+        let Some(_copying) = gate else {
             has_failed = true;
             continue;
         };
+        // Their notices may yet come, so hosts that all go send one copy of everything before any second.
+        let copies = if is_last_copy { &1 } else { copies };
         let content = match content {
             // A disk that cannot sync lists every file as damaged, and yet its copy may have the right hash.
             None if inventory.holders(file).intact.is_empty() => inventory.fetch(file).await.ok(),
@@ -177,6 +188,7 @@ async fn copy(
             twin: twin.as_ref().map(|(twin, holders)| (*twin, &holders[..])),
             source: route.source,
             targets: &route.targets,
+            arrived_bytes: None,
         };
         let holders = inventory.replicate_with(file, content.as_ref(), *copies, preferences).await;
         has_failed |= inventory.are_too_few(&holders, *copies)

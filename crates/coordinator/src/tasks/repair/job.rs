@@ -252,17 +252,20 @@ impl<'a> JobRepair<'a> {
         let in_doubt = inventory
             .files(id)
             .filter(move |file| self.needs.is_in_doubt(file, known_step) && !is_safe(file));
-        // A submission alone is no reason to wait for a third disk, which may be full.
-        let has_steps = self.files.snapshot.record.saved.is_some();
-        let min_racks =
-            has_steps.then(|| term.state().min_racks(&self.files.snapshot.record.submission.job.spec));
+        // A submission alone is no reason to wait for a third disk, which may be full, or for a second in a pool of one.
+        let record = &self.files.snapshot.record;
+        let has_steps = record.saved.is_some() && record.submission.desired_state != DesiredState::Delete;
+        let for_a_submission = || inventory.hosts.iter().filter(|it| !it.draining).take(2).count().max(1);
+        let copies =
+            if has_steps { self.files.copies() } else { self.files.copies().min(for_a_submission()) };
+        let min_racks = has_steps.then(|| term.state().min_racks(&record.submission.job.spec));
         let racks =
             |hosts: &[usize]| BTreeSet::from_iter(hosts.iter().map(|&it| &inventory.hosts[it].domain)).len();
         let is_short = move |(wanted, holders): &(&Wanted<'_>, &Vec<usize>)| {
             let staying = Vec::from_iter(holders.iter().copied().filter(|&it| inventory.hosts[it].stays()));
             let loses_a_rack =
                 |needed: usize| racks(&staying) < needed.min(racks(&inventory.holders(wanted.file).intact));
-            inventory.are_too_few(&staying, self.files.copies()) && (has_steps || staying.len() < 2)
+            inventory.are_too_few(&staying, copies)
                 || wanted.file.kind != Kind::Submission && min_racks.is_some_and(loses_a_rack)
         };
         let short = self.needs.wanted.iter().zip(&self.holders).filter(is_short);

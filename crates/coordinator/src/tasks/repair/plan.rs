@@ -12,7 +12,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
 use trimtab_job::placement::SavePlan;
 
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, link_key};
 use crate::state::jobs::assign::{PlannedCopies, Restored};
 use crate::state::repair::queue::{Rank, Repair, Urgency};
 use crate::state::repair::routes::{Route, Router, bundles};
@@ -21,9 +21,6 @@ use crate::state::{Event, JobEntry};
 use crate::tasks::repair::copier::{Action, Name, Work};
 use crate::tasks::repair::needs::{self, Wanted};
 use crate::tasks::term::Term;
-
-/// Smaller files are copied as soon as they are linked, and thousands of jobs may have the same one by chance.
-const LINKED_BYTES_MIN: u64 = 4 << 10;
 
 /// A file that should have so many copies.
 pub(super) struct Want<'a> {
@@ -142,7 +139,6 @@ struct Content<'a> {
 
 fn lacking_contents<'a>(inventory: &Inventory, wants: impl Iterator<Item = Want<'a>>) -> Vec<Content<'a>> {
     let open_hosts = inventory.hosts.iter().filter(|host| !host.draining).count();
-    let key = |file: &'a FileId| ((file.bytes < LINKED_BYTES_MIN).then_some(file), *file.hash().as_bytes());
     let (mut contents, mut whole) = (BTreeMap::new(), Vec::new());
     for want in wants {
         let file = want.wanted.file;
@@ -152,12 +148,12 @@ fn lacking_contents<'a>(inventory: &Inventory, wants: impl Iterator<Item = Want<
             && inventory.lasting_holders(file).len() < open_hosts
         {
             // Names with other holders are repaired apart, since one of those may be unable to send.
-            let content = contents.entry((key(file), inventory.holders(file).intact));
+            let content = contents.entry((link_key(file), inventory.holders(file).intact));
             content.or_insert(Content { names: Vec::new(), twin: None }).names.push(want);
         }
     }
     let lacking = BTreeSet::from_iter(contents.keys().map(|(key, _)| *key));
-    let twins = whole.into_iter().map(|file| (key(file), file)).filter(|(key, _)| lacking.contains(key));
+    let twins = whole.into_iter().map(|file| (link_key(file), file)).filter(|(key, _)| lacking.contains(key));
     let twins = BTreeMap::from_iter(twins);
     for ((key, _), Content { names, twin }) in &mut contents {
         *twin = twins.get(key).copied();

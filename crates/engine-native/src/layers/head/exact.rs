@@ -4,7 +4,7 @@
 
 use parking_lot::Mutex;
 use trimtab_model::{UnitGradient, preemption_point};
-use trimtab_numerics::{Left, Matrix, Right, ViewMut, share_in_turns, tiles};
+use trimtab_numerics::{Left, Matrix, Right, ViewMut, share_in_turns, tiles, values_twice};
 
 use super::{BLOCK_WORDS, Band, Place, Run, TILE_ROWS, targets_among};
 use crate::layers::linear::add_weight_gradient;
@@ -44,11 +44,9 @@ impl Model {
                 d_logit_columns.reshape(products, tokens, words.len());
                 for (tile, rows) in tiles(tokens, TILE_ROWS).enumerate() {
                     preemption_point();
-                    let (mut d_logits, mut factors) =
-                        (scratch.head.tile.shaped(rows.len(), words.len()), [0.0; TILE_ROWS]);
-                    for (factor, token) in factors.iter_mut().zip(rows.clone()) {
-                        *factor = band.factor(block, token) * band.gains_t[token];
-                    }
+                    let mut d_logits = scratch.head.tile.shaped(rows.len(), words.len());
+                    let factor = |token| band.factor(block, token) * band.gains_t[token];
+                    let factors = values_twice(|| rows.clone().map(factor).collect());
                     band.exponentials[block].read_scaled(
                         self.path(),
                         rows.start,

@@ -18,13 +18,14 @@ use parking_lot::Mutex;
 use trimtab_model::{BAND_LOGITS_MAX, Directions, IGNORED_TARGET, UnitGradient, preemption_point};
 use trimtab_numerics::{
     Checksum, Left, Matrix, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch, for_lanes, math,
-    share, tiles,
+    share, tiles, update_rows_twice, update_twice,
 };
 
 use super::linear::{Place, Run, TILE_ROWS};
-use super::{norm, softmax, with_scratch};
+use super::{softmax, with_scratch};
 use crate::loader::{Linear, Loader, Part};
 use crate::model::Model;
+use crate::waiting::Checksummed;
 use crate::weights::HeadWeights;
 
 /// Part of the numerics: words that share a largest logit.
@@ -64,7 +65,9 @@ impl Part for HeadMatrix {
         let sampled = samples.map(|samples| Backward::Sampled(sampled::Weights::load(loader, samples)));
         Self { forward, backward: sampled.unwrap_or(Backward::Exact(backward)) }
     }
+}
 
+impl Checksummed for HeadMatrix {
     fn add_to(&self, checksum: &mut Checksum) {
         self.forward.add_to(checksum);
         match &self.backward {
@@ -156,14 +159,17 @@ impl Model {
                 }
             }
             let (d_normed, d_rows) = (View::new(d_normed, hidden), d_rows.flat(rows.len()));
-            d_rows.fill(0.0);
-            dispatch!(
-                self.path(),
-                norm::backward(weights.norm, rows, d_normed, d_rows, d_norm_weight.row_mut(0))
+            weights.norm.backward(
+                self,
+                [View::new(rows, hidden), d_normed],
+                d_rows,
+                d_norm_weight.view_mut(),
             );
             rows.copy_from_slice(d_rows);
         }
-        d_norm_weight.row_mut(0).iter_mut().for_each(|it| *it /= self.config.logits_scaling as f32);
+        update_twice([d_norm_weight.view_mut()], |[mut d_norm_weight]| {
+            d_norm_weight.row_mut(0).iter_mut().for_each(|it| *it /= self.config.logits_scaling as f32);
+        });
         gradient.add(self.config.moe_layers(), self.layout.head_norm, hidden, d_norm_weight.view());
         losses
     }
@@ -189,7 +195,7 @@ impl Model {
 
     fn norm_band(&self, weights: &HeadWeights, rows: &[f32], band: &mut Band) {
         let mut normed = band.normed.shaped(rows.len() / self.config.hidden, self.config.hidden);
-        dispatch!(self.path(), norm::forward(weights.norm, rows, normed.view_mut()));
+        weights.norm.forward(self, View::new(rows, self.config.hidden), normed.view_mut());
         band.normed_rows.pack(self.logits, normed.view());
     }
 
@@ -207,30 +213,44 @@ impl Model {
         targets.clone_into(&mut band.targets_t);
         self.norm_band(weights, rows, band);
         self.exponentiate_blocks(&weights.head.forward, training, band);
-        let (mut factors, totals) =
-            (ViewMut::new(&mut band.factors, tokens), View::new(&band.totals, tokens));
-        let (mut largest_t, mut total_t) = (vec![0.0; tokens], vec![0.0; tokens]);
-        dispatch!(self.path(), join_blocks(factors.view_mut(), totals, &mut largest_t, &mut total_t));
         band.gains_t.clear();
         band.gains_t.resize(tokens, 1.0);
-        let loss = |token: usize| {
+        let mut losses_t = vec![0.0; tokens];
+        let results = [&mut band.factors, &mut band.gains_t, &mut band.d_targets_t, &mut losses_t];
+        update_twice(results.map(|it| ViewMut::new(it, tokens)), |results| {
+            self.finish_losses(targets, View::new(&band.totals, tokens), results);
+        });
+        losses_t
+    }
+
+    /// The part of the forward pass that takes all blocks together. The matrices are fields of [`Band`], and the losses.
+    fn finish_losses(
+        &self,
+        targets: &[u32],
+        totals: View,
+        [mut factors, mut gains, mut d_targets, mut losses]: [ViewMut; 4],
+    ) {
+        let (tokens, gains_t, d_targets_t) = (targets.len(), gains.row_mut(0), d_targets.row_mut(0));
+        let (mut largest_t, mut total_t) = (vec![0.0; tokens], vec![0.0; tokens]);
+        dispatch!(self.path(), join_blocks(factors.view_mut(), totals, &mut largest_t, &mut total_t));
+        let mut loss = |token: usize| {
             if targets[token] == IGNORED_TARGET {
                 (0..factors.height()).for_each(|block| factors.row_mut(block)[token] = 0.0);
                 return 0.0;
             }
             let log_total = math::ln(total_t[token].into());
-            let loss = f64::from(largest_t[token] - band.d_targets_t[token]) + log_total;
+            let loss = f64::from(largest_t[token] - d_targets_t[token]) + log_total;
             // The z-loss, `z_loss * logsumexp^2`, adds a multiple of the probabilities to the gradient. It is not reported.
             let mut gain = 1.0;
             if self.z_loss > 0.0 {
                 gain += 2.0 * self.z_loss * (f64::from(largest_t[token]) + log_total);
-                band.gains_t[token] = gain as f32;
+                gains_t[token] = gain as f32;
             }
             // Taken from a rounded probability near 1, this would lose all of its digits.
-            band.d_targets_t[token] = (gain * math::exp(-loss) - 1.0) as f32;
+            d_targets_t[token] = (gain * math::exp(-loss) - 1.0) as f32;
             loss as f32
         };
-        (0..tokens).map(loss).collect()
+        losses.row_mut(0).iter_mut().enumerate().for_each(|(token, it)| *it = loss(token));
     }
 
     /// The part of the forward pass that takes each block of words by itself.
@@ -261,8 +281,14 @@ impl Model {
                             target_logits_t.lock()[rows.start + row] = logits.row(row)[column];
                         }
                         let (largest, totals) = (&mut largest[rows.clone()], &mut totals[rows.clone()]);
-                        let saved = training.then_some((&mut *exponentials, rows.start));
-                        dispatch!(self.path(), exponentiate(logits.view_mut(), largest, totals, saved));
+                        update_rows_twice([logits.view_mut()], |rows, [logits]| {
+                            let (largest, totals) = (&mut largest[rows.clone()], &mut totals[rows]);
+                            dispatch!(self.path(), exponentiate(logits, largest, totals));
+                            [largest, totals].map(|it| Checksum::of_rows(View::one_row(it)))
+                        });
+                        if training {
+                            exponentials.write(self.path(), rows.start, logits.view());
+                        }
                     }
                 });
             },
@@ -276,20 +302,11 @@ fn targets_among(targets: &[u32], words: &Range<usize>) -> impl Iterator<Item = 
     columns.enumerate().filter(|(_, column)| *column < words.len())
 }
 
-/// `saved` names a matrix and its first row. Each row goes there at once, so memory takes it while the next is computed.
 #[inline(always)]
-fn exponentiate<V: Vector>(
-    mut logits: ViewMut,
-    largest: &mut [f32],
-    totals: &mut [f32],
-    mut saved: Option<(&mut SavedMatrix, usize)>,
-) {
+fn exponentiate<V: Vector>(mut logits: ViewMut, largest: &mut [f32], totals: &mut [f32]) {
     let words = logits.width();
     for (row, (largest, total)) in largest.iter_mut().zip(totals).enumerate() {
         (*largest, *total) = softmax::exponentiate::<V>(logits.row_lines_mut(row), words, LOG2_E);
-        if let Some((saved, first)) = &mut saved {
-            saved.write_rows::<V>(*first + row, logits.rows(row..row + 1));
-        }
     }
 }
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use trimtab_model::{UnitGradient, preemption_point};
 use trimtab_numerics::{
     Checksum, MACS_PER_VALUE, Precision, Random, Sampler, SavedMatrix, SparseMatrix, Vector, dispatch, share,
-    tiles,
+    tiles, twice,
 };
 
 use super::{BLOCK_WORDS, Band, TILE_ROWS};
@@ -107,12 +107,18 @@ impl Model {
             |(rows, sample)| {
                 let sampler =
                     |token| Sampler::new(random.fork((among.first + token) as u64), weights.samples);
-                let mut samplers = Vec::from_iter(rows.clone().map(sampler));
+
                 sample.resize_with(weights.slabs.len(), SparseMatrix::default);
-                for (words, d_logits) in tiles(self.vocab, GROUP_WORDS).zip(sample) {
-                    preemption_point();
-                    dispatch!(self.path(), draw(band, rows.start, &mut samplers, words, d_logits));
-                }
+                twice(|| {
+                    let (mut samplers, mut checksum) =
+                        (Vec::from_iter(rows.clone().map(sampler)), Checksum::default());
+                    for (words, d_logits) in tiles(self.vocab, GROUP_WORDS).zip(&mut *sample) {
+                        preemption_point();
+                        dispatch!(self.path(), draw(band, rows.start, &mut samplers, words, d_logits));
+                        d_logits.add_to(&mut checksum);
+                    }
+                    checksum
+                });
             },
         );
         let macs_per_token = MACS_PER_SPARSE_MAC * weights.samples * hidden;
@@ -171,7 +177,12 @@ impl Model {
         share(macs, tiles(self.vocab, GROUP_WORDS).enumerate(), |(group, words)| {
             with_scratch(|scratch| {
                 let by_word = &mut scratch.head.sampled.by_word;
-                by_word.transpose(samples.iter().map(|sample| &sample[group]), words.len());
+                twice(|| {
+                    let mut checksum = Checksum::default();
+                    by_word.transpose(samples.iter().map(|sample| &sample[group]), words.len());
+                    by_word.add_to(&mut checksum);
+                    checksum
+                });
                 let blocks = tiles(words.len(), BLOCK_WORDS);
                 share(macs / self.vocab * words.len(), blocks, |block| add(by_word, words.start, block));
             });

@@ -215,7 +215,8 @@ impl Launcher {
 /// The machine that has a stable host's disk, and on which it must therefore restart.
 fn pin(folder: &Folder, layout: &Layout, host: &str) -> Option<String> {
     layout.settings.host_disks.as_ref().filter(|_| Role::Host.has(host))?;
-    Presence::last(&folder.presences().join(host)).map(|last| last.machine)
+    let last = Presence::last(&folder.presences().join(host))?;
+    Some(if layout.settings.on == Backend::Slurm { slurm::node_of(last) } else { last.machine })
 }
 
 /// Whether each of these `hosts` is bound to a machine that the backend knows to be down.

@@ -4,6 +4,7 @@ Reads one request a line: {"id", "argv", "log", "cpus", "machine"}. Writes [id, 
 With the argument `machines`, it only prints the name of each machine that is up.
 """
 
+import contextlib
 import json
 import os
 import subprocess
@@ -59,10 +60,12 @@ def submit(request):
         report(request["id"], 1)
         return
     options = {"name": f"trimtab-{request['id']}", "num_cpus": request["cpus"], "scheduling_strategy": strategy}
-    has_spot_nodes = any(node["Labels"].get(MARKET_LABEL) == "spot" for node in ray.nodes())
-    if has_spot_nodes and strategy == "SPREAD" and "--spot" not in request["argv"]:
-        options["label_selector"] = {MARKET_LABEL: "!spot"}
-    outcome = host.options(**options).remote(request["argv"], request["log"], request["cpus"]).future()
+    task = host.options(**options)
+    if strategy == "SPREAD" and "--spot" not in request["argv"]:
+        # The first spot node may join while the host waits. Versions of Ray without selectors refuse the option.
+        with contextlib.suppress(ValueError):
+            task = host.options(**options, label_selector={MARKET_LABEL: "!spot"})
+    outcome = task.remote(request["argv"], request["log"], request["cpus"]).future()
 
     def ended(_):
         if outcome.exception():

@@ -7,6 +7,7 @@ use super::step;
 use crate::cluster::folder::Folder;
 use crate::cluster::layout::Layout;
 use crate::cluster::processes::{Process, Role};
+use crate::process::presence::{Presence, short_name};
 
 /// Runs the `hosts`, which have one role, on `machine` if one is named. It lasts as long as any of them does.
 pub fn srun(
@@ -19,22 +20,24 @@ pub fn srun(
     let (mut srun, is_alone) = (Command::new("srun"), hosts.len() == 1);
     // Inside an allocation each srun is a step, and --exact keeps the first from taking all its cores.
     srun.args(["--exact", "--unbuffered", "--chdir=/"])
-        .args((is_alone || machine.is_some()).then_some("--nodes=1"))
+        .args(is_alone.then_some("--nodes=1"))
         // The end of one task, or of its node, is not to end the others.
         .args(["--kill-on-bad-exit=0", "--wait=0", "--no-kill"].iter().filter(|_| !is_alone))
         .arg(format!("--ntasks={}", hosts.len()))
         .arg(format!("--job-name={}", layout.name))
         .arg(format!("--comment={}", hosts[0].id))
         .arg(format!("--cpus-per-task={threads}"))
-        .args(machine.map(|name| format!("--nodelist={}", short_name(name))))
         .args(&layout.settings.srun_args)
         .args(layout.settings.spot_srun_args.iter().filter(|_| hosts[0].role == Role::Spot))
+        // The last of two such arguments holds, and the user's must not take a host from its disk.
+        .args(machine.iter().flat_map(|name| ["--nodes=1".into(), format!("--nodelist={name}")]))
         .args(if is_alone { hosts[0].argv.clone() } else { step::argv(layout, folder, hosts) });
     srun
 }
 
-fn short_name(machine: &str) -> &str {
-    machine.split_once('.').map_or(machine, |(name, _)| name)
+/// What Slurm calls the machine on which a process ran.
+pub fn node_of(last: Presence) -> String {
+    last.slurm_node.unwrap_or_else(|| short_name(&last.machine).to_owned())
 }
 
 /// Prints each node's state and its two names.

@@ -1,6 +1,7 @@
 //! Notices a processor's errors within one product of integers. It knows nothing of how the factors are stored.
 //!
 //! Integer sums are exact, so those of some rows and columns add up to `Σk (Σi a[i][k]) (Σj b[k][j])`, modulo 2^32.
+//! Errors can cancel in that total, so there is a second one of [`weighted_sums`](super::weighted_sums).
 //! Their scaling to `f32` rounds, and so has no exact checksum. The kernel does that twice instead.
 //!
 //! Invariants:
@@ -20,6 +21,8 @@ pub struct WrongProduct;
 pub(super) struct Check {
     /// As integers, these lanes add up to what was computed less what was expected.
     excess: [f32; LANES],
+    /// These add up to what was computed, with each sum times its weight.
+    weighted: [f32; LANES],
     /// The bits in which any two results that should be equal have differed.
     differences: [f32; LANES],
 }
@@ -27,6 +30,7 @@ pub(super) struct Check {
 /// The same in registers, for as long as one tile is being finished.
 pub(super) struct TileCheck<V> {
     excess: V,
+    weighted: V,
     differences: V,
 }
 
@@ -48,19 +52,26 @@ impl Check {
 
     #[inline(always)]
     pub fn begin_tile<V: Vector>(&self) -> TileCheck<V> {
-        TileCheck { excess: V::load(&self.excess), differences: V::load(&self.differences) }
+        TileCheck {
+            excess: V::load(&self.excess),
+            weighted: V::load(&self.weighted),
+            differences: V::load(&self.differences),
+        }
     }
 
     #[inline(always)]
     pub fn end_tile<V: Vector>(&mut self, tile: TileCheck<V>) {
         tile.excess.store(&mut self.excess);
+        tile.weighted.store(&mut self.weighted);
         tile.differences.store(&mut self.differences);
     }
 
     /// A factor that `has_nan` may hold any integers, whose sums overflow. Its NaN gets the step refused anyway.
     #[inline(always)]
-    pub fn conclude(&self, has_nan: impl FnOnce() -> bool) {
-        let excess = self.excess.iter().fold(0u32, |sum, lane| sum.wrapping_add(lane.to_bits()));
+    pub fn conclude(&self, expected_weighted: [f32; LANES], has_nan: impl FnOnce() -> bool) {
+        let total =
+            |lanes: [f32; LANES]| lanes.iter().fold(0u32, |sum, lane| sum.wrapping_add(lane.to_bits()));
+        let excess = total(self.excess) | (total(self.weighted) ^ total(expected_weighted));
         let errors = self.differences.iter().fold(excess, |bits, lane| bits | lane.to_bits());
         if errors != 0 && !has_nan() {
             std::panic::resume_unwind(Box::new(WrongProduct));
@@ -72,6 +83,11 @@ impl<V: Vector> TileCheck<V> {
     #[inline(always)]
     pub fn add(&mut self, sums: V) {
         self.excess = self.excess.add_integers(sums);
+    }
+
+    #[inline(always)]
+    pub fn add_weighted(&mut self, sums: V) {
+        self.weighted = self.weighted.add_integers(sums);
     }
 
     #[inline(always)]
@@ -180,7 +196,6 @@ mod tests {
 
     /// The two rows cancel in the checksum, so it expects zero whatever the other factor holds.
     #[test]
-    #[should_panic(expected = "a wrong product has passed")]
     fn errors_that_cancel_in_the_checksum_are_caught() {
         let (products, mut factors) =
             (Products { path: Path::PORTABLE, rounding: Rounding::Int16 }, <(Left, Right)>::default());
@@ -217,6 +232,7 @@ mod tests {
 
     impl<M: Multiplier<V = Portable>> Multiplier for Faulty<M> {
         type V = Portable;
+        const IS_UNROLLED: bool = M::IS_UNROLLED;
         const BYTES: bool = M::BYTES;
 
         fn add_offsets(a: Portable, b: Portable) -> Portable {
@@ -234,6 +250,67 @@ mod tests {
         fn times_scale(sum: Portable, scale: Portable) -> Portable {
             Self::err_in_time(1, Portable::times_scale(sum, scale))
         }
+    }
+
+    /// Its first lane is always too large by as much as its second is too small.
+    struct Cancelling;
+
+    impl Multiplier for Cancelling {
+        type V = Portable;
+        const IS_UNROLLED: bool = false;
+
+        #[inline(never)]
+        fn add(sum: Portable, a: Portable, b: Portable) -> Portable {
+            let errors = Portable::load_partial(&[1 << 12, -1i32 << 12].map(|it| f32::from_bits(it as u32)));
+            sum.add_word_products(a, b).add_integers(errors)
+        }
+    }
+
+    #[test]
+    fn wrong_multiplications_that_cancel_are_caught() {
+        let (left, right) = factors(Products { path: Path::PORTABLE, rounding: Rounding::Int16 }, &values());
+        let (left, right) = (left.all().0, right.all().0);
+        let found = checked(left, right, |out| kernel::multiply::<Cancelling>(left, right, out, false));
+        assert!(
+            found.is_none() || found == product(Path::PORTABLE, left, right),
+            "a wrong product has passed"
+        );
+    }
+
+    thread_local! {
+        /// The sums that are still to be right before one is too large, and before one is too small.
+        static BEFORE_OPPOSITES: Cell<[i64; 2]> = const { Cell::new([-1; 2]) };
+    }
+
+    /// The first lane of two finished sums is wrong by opposite amounts.
+    struct Opposites;
+
+    impl Multiplier for Opposites {
+        type V = Portable;
+        const IS_UNROLLED: bool = false;
+
+        #[inline(never)]
+        fn whole(sum: Portable) -> Portable {
+            let [up, down] = BEFORE_OPPOSITES.get();
+            BEFORE_OPPOSITES.set([up - 1, down - 1]);
+            let error = (i32::from(up == 0) - i32::from(down == 0)) << 12;
+            sum.add_integers(Portable::load_partial(&[f32::from_bits(error as u32)]))
+        }
+    }
+
+    #[test]
+    fn errors_of_one_lane_that_cancel_between_rows_columns_or_spans_are_caught() {
+        let (left, right) = factors(Products { path: Path::PORTABLE, rounding: Rounding::Int16 }, &values());
+        let (left, right) = (left.all().0, right.all().0);
+        let erring_after = |counts| {
+            BEFORE_OPPOSITES.set(counts);
+            checked(left, right, |out| kernel::multiply::<Opposites>(left, right, out, false))
+        };
+        let (expected, sums) = (erring_after([-1; 2]).unwrap(), -1 - BEFORE_OPPOSITES.get()[0]);
+        for counts in (0..sums).flat_map(|down| [[0, down], [sums / 3, down]]) {
+            assert!(erring_after(counts).is_none_or(|it| it == expected), "{counts:?} have passed");
+        }
+        assert!(erring_after([0, 1]).is_none());
     }
 
     #[test]

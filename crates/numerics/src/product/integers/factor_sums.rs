@@ -1,10 +1,14 @@
 //! The sums over each panel of a factor of integers, from which a product's checksum follows.
 //!
-//! They are made once, when the factor is packed, and lie beside its scales. So a bit that flips in a packed factor
-//! fails the checksum too. Only a view that cuts a panel needs that panel's sums made again.
+//! They are made once, when the factor is packed, and lie beside its scales. A view that cuts a panel needs that
+//! panel's sums made again.
+//!
+//! A bit that flips in a packed factor changes the checksum by a multiple of the other factor's sum, which may be zero. So a
+//! product also adds up each panel again afterwards, and any one flipped bit changes those sums.
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
 use super::bytes::{bias_of, flip_signs, halves};
+
 use super::kernel::{load, start_of};
 use super::multipliers::Multiplier;
 use super::{BLOCK_WORDS, HALF, SPAN, SPAN_WORDS};
@@ -67,6 +71,30 @@ pub(super) fn sums_of<'a, M: Multiplier>(
     [low, high]
 }
 
+/// Whether each panel that a view reaches still has the sums that it was packed with.
+#[inline(always)]
+pub(super) fn is_intact<V: Vector>(view: &Factor) -> bool {
+    let (shape, mut differences) = (Shape { outer: view.shape.summed_outer, ..view.shape }, V::splat(0.0));
+    let (factor, is_bytes) = (&Factor { shape, ..*view }, shape.rounding.is_to_bytes());
+    let mut sums: Sums = [[0.0; SPAN_WORDS]; 2];
+    for first in (0..view.shape.outer.min(shape.outer)).step_by(PANEL) {
+        for span in 0..shape.depth.div_ceil(SPAN) {
+            let [low, high] = &mut sums;
+            match is_bytes {
+                true => add_up::<V, true>(factor, span, first, [low, high]),
+                false => add_up::<V, false>(factor, span, first, [low, high]),
+            }
+            for half in usize::from(is_bytes)..2 {
+                let packed = &factor.scales[place_of(&shape, span, first, half)..][..SPAN_WORDS];
+                for at in (0..SPAN_WORDS).step_by(LANES) {
+                    differences = differences.or_difference(V::read(&sums[half], at), V::read(packed, at));
+                }
+            }
+        }
+    }
+    differences.largest_bits() == 0
+}
+
 #[inline(always)]
 fn add_up<V: Vector, const BYTES: bool>(
     factor: &Factor,
@@ -99,10 +127,7 @@ fn add_up<V: Vector, const BYTES: bool>(
 fn add_up_bytes<V: Vector>(shape: &Shape, words: &[f32], outer: usize, sums: &mut [f32]) {
     let zero = V::splat(0.0);
     for run in 0..2 {
-        let (flips, bias) = match run == usize::from(shape.is_left) {
-            true => (flip_signs(zero), 128),
-            false => (zero, bias_of(shape)),
-        };
+        let (flips, bias) = flips_and_bias(shape, run);
         let (words, mut totals) = (&words[run * HALF * shape.word_step..], [zero; 2]);
         if shape.word_step == 1 {
             let words = words[..(outer - 1) * BLOCK_WORDS + HALF].as_ptr();
@@ -120,6 +145,15 @@ fn add_up_bytes<V: Vector>(shape: &Shape, words: &[f32], outer: usize, sums: &mu
         for odd in 0..2 {
             totals[odd].add_words(halves(-excess, -excess)).write(sums, (2 * run + odd) * HALF);
         }
+    }
+}
+
+/// With these bits flipped, the bytes of a run are unsigned, and too large by the bias.
+#[inline(always)]
+pub(super) fn flips_and_bias<V: Vector>(shape: &Shape, run: usize) -> (V, i16) {
+    match run == usize::from(shape.is_left) {
+        true => (flip_signs(V::splat(0.0)), 128),
+        false => (V::splat(0.0), bias_of(shape)),
     }
 }
 

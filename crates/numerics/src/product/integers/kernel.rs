@@ -8,6 +8,7 @@
 use super::check::{Check, TileCheck};
 use super::factor_sums::{Sums, sums_of};
 use super::multipliers::Multiplier;
+use super::weighted_sums::{self, Weights};
 use super::{BLOCK, BLOCK_WORDS, HALF, PLAIN_OFFSETS, SPAN, SPAN_WORDS, blocks_and_rest};
 use crate::prefetch::prefetch_line;
 use crate::product::factors::{Factor, PANEL};
@@ -41,9 +42,10 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
                         } else {
                             rows.end == band.end
                         };
+                        let [of_rows, of_columns] = Weights::of_rows_and_columns(span);
                         let piece = Piece {
-                            left: Side::of(&left, span, row),
-                            right: Side::of(&right, span, columns.start),
+                            left: Side::of(&left, span, row, of_rows),
+                            right: Side::of(&right, span, columns.start, of_columns),
                             words: if M::BYTES {
                                 BLOCK_WORDS
                             } else {
@@ -78,7 +80,7 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
             }
         }
     }
-    check.conclude(|| has_nan(&left) || has_nan(&right));
+    check.conclude(weighted_sums::expected(&left, &right), || has_nan(&left) || has_nan(&right));
 }
 
 /// The scales and offsets of one span of a panel. They may lie past the factor's end.
@@ -110,16 +112,25 @@ struct Side<'a> {
     scales: &'a [f32],
     offsets: &'a [f32],
     plain_offsets: &'a [f32],
+    /// For a whole panel.
+    weights: &'a [f32],
 }
 
 impl<'a> Side<'a> {
     #[inline(always)]
-    fn of(factor: &Factor<'a>, span: usize, first: usize) -> Self {
+    fn of(factor: &Factor<'a>, span: usize, first: usize, weights: Weights) -> Self {
         let (shape, scales) = (&factor.shape, &factor.scales[factor.shape.scale_of(span, first)..]);
         let (words, offsets) =
             (&factor.words[start_of(factor, span, first)..], &scales[shape.scales_to_offsets..]);
         let plain_offsets = &scales[PLAIN_OFFSETS * shape.scales_to_offsets..];
-        Self { words, block_step: shape.block_step, scales, offsets, plain_offsets }
+        Self {
+            words,
+            block_step: shape.block_step,
+            scales,
+            offsets,
+            plain_offsets,
+            weights: weights.of_panel(first),
+        }
     }
 
     /// Whether it holds all of each block that `words` reach.
@@ -309,9 +320,10 @@ impl Piece<'_> {
         // SAFETY: the caller's promise.
         unsafe {
             let scales = [self.left.scales.as_ptr().add(row), self.right.scales.as_ptr().add(column)];
+            let weights = [self.left.weights.as_ptr().add(row), self.right.weights.as_ptr().add(column)];
             match self.resume {
-                true => scale_twice::<M, VECTORS, true>(sums, scales, out, stride, check),
-                false => scale_twice::<M, VECTORS, false>(sums, scales, out, stride, check),
+                true => scale_twice::<M, VECTORS, true>(sums, scales, weights, out, stride, check),
+                false => scale_twice::<M, VECTORS, false>(sums, scales, weights, out, stride, check),
             }
         }
     }
@@ -319,11 +331,12 @@ impl Piece<'_> {
 
 /// # Safety
 ///
-/// `left` and `right` hold a tile's scales, and `out` has room for it.
+/// `left` and `right` hold a tile's scales, `of_rows` and `of_columns` its weights, and `out` has room for it.
 #[inline(always)]
 unsafe fn scale_twice<M: Multiplier, const VECTORS: usize, const RESUME: bool>(
     sums: [[M::V; VECTORS]; ROWS],
     [left, right]: [*const f32; 2],
+    [of_rows, of_columns]: [*const f32; 2],
     out: *mut f32,
     stride: usize,
     check: &mut Check,
@@ -336,10 +349,31 @@ unsafe fn scale_twice<M: Multiplier, const VECTORS: usize, const RESUME: bool>(
         }
         // Unrolled by hand, since the compiler would keep the loop and move the sums to memory for it.
         let [first, second, third, fourth] = sums;
-        scale_row_twice::<M, VECTORS, RESUME>(first, left, b, out, &mut tile);
-        scale_row_twice::<M, VECTORS, RESUME>(second, left.add(1), b, out.add(stride), &mut tile);
-        scale_row_twice::<M, VECTORS, RESUME>(third, left.add(2), b, out.add(2 * stride), &mut tile);
-        scale_row_twice::<M, VECTORS, RESUME>(fourth, left.add(3), b, out.add(3 * stride), &mut tile);
+        scale_row_twice::<M, VECTORS, RESUME>(first, left, b, [of_rows, of_columns], out, &mut tile);
+        scale_row_twice::<M, VECTORS, RESUME>(
+            second,
+            left.add(1),
+            b,
+            [of_rows.add(1), of_columns],
+            out.add(stride),
+            &mut tile,
+        );
+        scale_row_twice::<M, VECTORS, RESUME>(
+            third,
+            left.add(2),
+            b,
+            [of_rows.add(2), of_columns],
+            out.add(2 * stride),
+            &mut tile,
+        );
+        scale_row_twice::<M, VECTORS, RESUME>(
+            fourth,
+            left.add(3),
+            b,
+            [of_rows.add(3), of_columns],
+            out.add(3 * stride),
+            &mut tile,
+        );
         check.end_tile(tile);
     }
 }
@@ -349,27 +383,31 @@ unsafe fn scale_twice<M: Multiplier, const VECTORS: usize, const RESUME: bool>(
 ///
 /// # Safety
 ///
-/// `left` holds the row's scale, and `out` has room for the row.
+/// `left` holds the row's scale, `of_row` and `of_columns` its weights, and `out` has room for the row.
 #[inline(always)]
 unsafe fn scale_row_twice<M: Multiplier, const VECTORS: usize, const RESUME: bool>(
     sums: [M::V; VECTORS],
     left: *const f32,
     b: [[M::V; 2]; VECTORS],
+    [of_row, of_columns]: [*const f32; 2],
     out: *mut f32,
     tile: &mut TileCheck<M::V>,
 ) {
     // SAFETY: the caller's promise.
     unsafe {
         let a = [splat::<M::V>(left, 0).opaque(), splat(left, 0)];
+        let mut weighted = M::V::splat(0.0);
         for j in 0..VECTORS {
             let line = out.add(j * LANES);
             let result = scale::<M, RESUME>(sums[j], a[0], b[j][0], line).opaque();
             let sum = sums[j].opaque();
             tile.add(sum);
+            weighted = weighted.add_integers(sum.multiply_integers(load(of_columns, j * LANES)));
             let again = scale::<M, RESUME>(sum, a[1], b[j][1], line);
             result.store(&mut *line.cast());
             tile.compare(result.opaque(), again);
         }
+        tile.add_weighted(weighted.multiply_integers(splat(of_row, 0)));
     }
 }
 

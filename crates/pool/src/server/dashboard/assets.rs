@@ -27,6 +27,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "plots.js",
     "pool.js",
     "sweep.js",
+    "token.js",
     "vendor/uPlot.iife.min.js",
     "vendor/uPlot.min.css",
     "vendor/uPlot.LICENSE",

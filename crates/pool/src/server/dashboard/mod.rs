@@ -1,16 +1,17 @@
-//! The dashboard: its files, and the one route that it needs beyond the rest of the API.
+//! The dashboard: its files, and the few routes that it needs beyond the rest of the API.
 //!
 //! The files hold no data and need no token. Everything that the pages show comes through `/v1`, with the
 //! user's token, under the same rules as for any client.
 
 mod assets;
 mod summaries;
+mod tickets;
 
-pub(super) use assets::router;
-use axum::Json;
 use axum::extract::State;
+use axum::{Json, Router};
 use serde::Deserialize;
 pub(super) use summaries::{Summaries, keep_current};
+pub(super) use tickets::{Tickets, redeem};
 use trimtab_history::timeline::{Interruption, Timeline};
 use utoipa::IntoParams;
 
@@ -20,6 +21,10 @@ use super::budget::Work;
 use super::error::{ApiError, Query, Reply};
 use super::lookup::OwnJob;
 use crate::api::Recovery;
+
+pub(super) fn router() -> Router<Server> {
+    assets::router().merge(tickets::router())
+}
 
 /// Which steps to summarise.
 #[derive(Deserialize, IntoParams)]

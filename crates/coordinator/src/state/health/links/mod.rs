@@ -22,12 +22,15 @@ use trimtab_protocol::{Assignment, Role};
 
 use crate::state::health::links::cover::Cover;
 use crate::state::health::links::round::ProbeRound;
+use crate::state::health::watch::leave_out_if_cut_off;
 use crate::state::{Order, State};
 
 /// What a round of probes has shown. The cover has the hosts to leave out.
 pub(crate) enum Finding<'a> {
     /// Of the hosts that are to join a job.
     Joining(&'a JobId, &'a [HostId], &'a ProbeRound, &'a Cover),
+    /// These hosts of a job whose generation has failed each have a dead link. Those that were slow are left out for that.
+    CutOff(&'a JobId, &'a [&'a HostId]),
     /// Of the hosts of a generation that ended because these links failed.
     Failed(&'a [(usize, usize)], &'a ProbeRound, &'a Cover),
     /// Of the hosts of a job whose step is overdue, with the words for its owner.
@@ -49,6 +52,7 @@ pub(crate) fn note(state: &mut State, finding: Finding<'_>) {
             live.is_probing = false;
             state.reschedule();
         }
+        Finding::CutOff(job, ends) => leave_out_if_cut_off(state, job, ends),
         Finding::Failed(reported, round, cover) => penalize(state, round, cover, reported),
         Finding::Overdue(job, cause, round, cover) => {
             let live = &mut state.job(job).live;

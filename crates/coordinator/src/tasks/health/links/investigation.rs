@@ -115,13 +115,19 @@ impl Investigation {
         let indices = |(reporter, peer): &(HostId, HostId)| round.index(reporter).zip(round.index(peer));
         let reported: Vec<(usize, usize)> = reported.iter().filter_map(indices).collect();
         dead.extend(reported.iter().copied());
-        let mut cover = culprits(term, job, &round, &dead);
-        self.was_inconclusive = timeout == Timeout::Short && is_implausible(&cover, &round);
+        self.was_inconclusive =
+            timeout == Timeout::Short && is_implausible(&culprits(term, job, &round, &dead), &round);
         if self.was_inconclusive {
             dead = DeadLinks::default();
             dead.extend(reported.iter().copied());
-            cover = culprits(term, job, &round, &dead);
         }
+        // Chance decides which link is reported first, so a slow host explains the others just as well. One that has already
+        // been left out is in the job only because that needs it.
+        let ends = (0..round.host_count()).filter(|&host| dead.peers(host).next().is_some());
+        let ends = Vec::from_iter(ends.map(|host| round.id(host)).filter(|id| is_not_slow(term, id)));
+        term.handle(Event::Links(Finding::CutOff(job, &ends)));
+        let dead = links_among(&round, &dead, |id| !ends.contains(&id) || is_not_slow(term, id));
+        let cover = culprits(term, job, &round, &dead);
         term.handle(Event::Links(Finding::Failed(&reported, &round, &cover)));
     }
 
@@ -149,13 +155,17 @@ fn is_not_slow(term: &Term, id: &HostId) -> bool {
     term.state().hosts.get(id).is_some_and(|entry| entry.backoff.slow.is_none())
 }
 
-fn leave_out_for_other_links(term: &Arc<Term>, job: &JobId, round: &ProbeRound, found: &DeadLinks) {
-    let stays = |&host: &usize| is_not_slow(term, round.id(host));
+fn links_among(round: &ProbeRound, found: &DeadLinks, stays: impl Fn(&HostId) -> bool) -> DeadLinks {
+    let stays = |&host: &usize| stays(round.id(host));
     let mut dead = DeadLinks::default();
     for host in (0..round.host_count()).filter(stays) {
         dead.extend(found.peers(host).filter(stays).map(|peer| (host, peer)));
     }
-    let cover = culprits(term, job, round, &dead);
+    dead
+}
+
+fn leave_out_for_other_links(term: &Arc<Term>, job: &JobId, round: &ProbeRound, found: &DeadLinks) {
+    let cover = culprits(term, job, round, &links_among(round, found, |id| is_not_slow(term, id)));
     if !is_implausible(&cover, round) {
         term.handle(Event::Links(Finding::Failed(&[], round, &cover)));
     }

@@ -1,0 +1,135 @@
+//! Finds the traces of an earlier release's mistakes in a data set that it prepared.
+//!
+//! Invariants:
+//! - Only a data set without `named_tokens` is looked at, since this release always records those.
+//! - It reads a bounded sample, from the start of each source. A trace is no proof, so it leads only to a warning.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+
+use crate::special_tokens::ANSWER_ROLES;
+use crate::{Dataset, SpecialTokens};
+
+const SOURCES_MAX: usize = 32;
+const TOKENS_OF_A_SOURCE: u64 = 1 << 15;
+/// A larger file could take a server's memory.
+const TOKENIZER_BYTES_MAX: usize = 1 << 25;
+const BOS_SPELLINGS: [&str; 5] =
+    ["<s>", "<bos>", "<|begin_of_text|>", "<|startoftext|>", "<｜begin▁of▁sentence｜>"];
+
+#[derive(Deserialize)]
+struct TokenizerFile<'a> {
+    #[serde(default)]
+    added_tokens: Vec<Added>,
+    #[serde(borrow)]
+    model: Model<'a>,
+}
+
+#[derive(Deserialize)]
+struct Added {
+    id: u32,
+    content: String,
+}
+
+#[derive(Deserialize)]
+struct Model<'a> {
+    #[serde(borrow)]
+    vocab: &'a serde_json::value::RawValue,
+}
+
+impl Dataset {
+    /// What suggests that an earlier release prepared it wrongly. It completes "the data set ...".
+    pub fn doubt(&self) -> Option<String> {
+        let json = self.named_tokens().is_none().then(|| self.tokenizer_json())?.ok()?;
+        let file: TokenizerFile =
+            serde_json::from_slice(json.get(..TOKENIZER_BYTES_MAX).unwrap_or(&json)).ok()?;
+        let SpecialTokens { bos_token, chat_template, .. } = self.special_tokens();
+        if self.has_loss_mask()
+            && bos_token.is_none()
+            && chat_template.as_ref().is_some_and(|it| it.contains("bos_token"))
+            && let Some(bos) = file.added_tokens.iter().find(|it| BOS_SPELLINGS.contains(&&*it.content))
+        {
+            return Some(format!("lacks {} where its chat template has bos_token", bos.content));
+        }
+        let spellings = spellings(file)?;
+        self.manifest().sources.iter().enumerate().take(SOURCES_MAX).find_map(|(number, source)| {
+            let mut stored = vec![0; source.tokens.min(TOKENS_OF_A_SOURCE) as usize];
+            self.read_array(number, 0, &mut stored).ok()?;
+            let vocab = self.vocab() as u32;
+            let spell = |run: &[u32]| {
+                String::from_iter(run.iter().filter_map(|it| spellings.get(&(it % vocab)).map(|it| &**it)))
+            };
+            let prompts = stored.split(|it| *it < vocab).filter(|it| !it.is_empty());
+            let trace = answer_without_a_loss(&Vec::from_iter(prompts.map(spell)));
+            Some(format!(
+                "has {} in its source {}",
+                trace.or_else(|| misread_file(&spell(&stored)))?,
+                source.name
+            ))
+        })
+    }
+}
+
+/// Every common kind of tokenizer spells visible ASCII as itself.
+fn spellings(TokenizerFile { added_tokens, model }: TokenizerFile) -> Option<BTreeMap<u32, String>> {
+    let mut spellings = match serde_json::from_str::<BTreeMap<String, u32>>(model.vocab.get()) {
+        Ok(numbers) => BTreeMap::from_iter(numbers.into_iter().map(|(text, id)| (id, text))),
+        Err(_) => {
+            let pieces: Vec<(String, f64)> = serde_json::from_str(model.vocab.get()).ok()?;
+            (0..).zip(pieces.into_iter().map(|(text, _)| text)).collect()
+        }
+    };
+    spellings.extend(added_tokens.into_iter().map(|it| (it.id, it.content)));
+    Some(spellings)
+}
+
+/// Takes the texts without a loss. Each ends with the opening of an answer, which shows how the template writes a role.
+fn answer_without_a_loss(prompts: &[String]) -> Option<String> {
+    let (before, after) = prompts.iter().find_map(|it| around_the_role(it))?;
+    // What closes the role may share a token with the answer.
+    let closes = |rest: &str| match after {
+        "" => rest.starts_with(|it: char| it.is_ascii_punctuation()),
+        _ => rest.starts_with(after),
+    };
+    let has_turn =
+        |role: &&str| prompts.iter().any(|it| it.split(&format!("{before}{role}")).skip(1).any(closes));
+    let mut roles = ANSWER_ROLES.into_iter().filter(|it| *it != "assistant").chain([
+        "Assistant",
+        "function_call",
+        "tool_call",
+    ]);
+    let role = roles.find(has_turn)?;
+    Some(format!("turns with the role {role:?} and no loss"))
+}
+
+/// What stands before and after the role with which `prompt` ends: a tag or a part of one, or else one character.
+fn around_the_role(prompt: &str) -> Option<(&str, &str)> {
+    let (before, after) = prompt.rsplit_once("assistant")?;
+    let is_a_word =
+        before.strip_suffix(['Ġ', '▁']).is_some_and(|it| it.ends_with(|it: char| it.is_ascii_alphabetic()));
+    let is_of_a_name = |it: char| it.is_ascii_alphabetic() || "|_".contains(it);
+    let last = before.char_indices().next_back().filter(|_| !is_a_word)?.0;
+    let start = before[..last].trim_end_matches(is_of_a_name).strip_suffix('<').map_or(last, str::len);
+    let first = after.chars().next().map_or(0, char::len_utf8);
+    let rest = after[first..].trim_start_matches(is_of_a_name).strip_prefix('>');
+    Some((&before[start..], &after[..rest.map_or(first, |rest| after.len() - rest.len())]))
+}
+
+fn misread_file(text: &str) -> Option<String> {
+    let start = String::from_iter(text.chars().take(64));
+    // The other two are how byte-level tokenizers spell it in UTF-8 and UTF-16.
+    let has_mark = ["\u{feff}", "ï»¿", "ÿþ"].iter().any(|it| start.contains(it));
+    let records = start.trim_start_matches(['[', 'Ġ', '▁', 'Ċ']).strip_prefix('{');
+    let trace = match () {
+        () if start.contains("https://git-lfs.github.com/spec/") => {
+            "a pointer of Git LFS in place of its file"
+        }
+        () if has_mark => "a byte order mark as text",
+        () if records.is_some_and(|it| it.trim_start_matches(['Ġ', '▁', 'Ċ']).starts_with('"')) => {
+            "records of JSON as text"
+        }
+        () => return None,
+    };
+    Some(trace.into())
+}
