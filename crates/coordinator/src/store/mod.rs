@@ -108,6 +108,24 @@ impl LockedKey {
         self.state.last_seen.as_deref()
     }
 
+    /// Ends the term if the value has changed behind it, or if the store stays away for as long as a write would wait.
+    pub async fn check_unchanged(&self) -> Result<(), Deposed> {
+        let since = Instant::now();
+        loop {
+            match self.store.get(&self.key).await {
+                Ok(current) if current.as_deref() == self.last_seen() => return Ok(()),
+                Ok(_) => tracing::info!("the record {} has changed since this term read it", self.key),
+                Err(_) if since.elapsed() < STORE_TIMEOUT => {
+                    sleep(POLL).await;
+                    continue;
+                }
+                Err(error) => tracing::warn!("cannot read the record {}: {error}", self.key),
+            }
+            self.over.cancel();
+            return Err(Deposed);
+        }
+    }
+
     /// Replaces the value with `new`, or ends the term.
     ///
     /// Call it from a task of its own. If it were cancelled halfway, the store could change without this term knowing.
