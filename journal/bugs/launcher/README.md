@@ -48,3 +48,4 @@
 | [CA11](ca11-a-spot-host-takes-a-stable-hosts-room.md) | On Slurm, a waiting spot host took a restarting stable host's machine. |
 | [WD6](wd6-a-step-keeps-a-stable-hosts-room.md) | A Slurm step of spot hosts keeps a stable host's room (open). |
 | [WD7](wd7-an-uneven-steps-memory.md) | Hosts of an unevenly placed Slurm step offer too little memory (open). |
+| [No id](a-reload-before-the-reaping.md) | `cluster up` left a process dead that had only just been killed. |

@@ -22,7 +22,7 @@ use super::ports::Reservation;
 use super::processes::{Machine, Process, Role};
 use crate::failure::Outcome;
 use crate::process::presence::{self, Claim, Presence};
-use crate::process::{is_frozen, raise_open_file_limit};
+use crate::process::{is_ending, is_frozen, raise_open_file_limit};
 
 const TICK: Duration = Duration::from_millis(20);
 /// Looking at a host on another machine takes a round trip to the shared file system.
@@ -86,7 +86,7 @@ struct Part {
     process: Process,
     state: State,
     restart_delay: Duration,
-    /// Whether it was stopped in order to start with other flags.
+    /// Whether it starts again after its next end, even under `--no-restart`.
     is_replaced: bool,
 }
 
@@ -143,8 +143,18 @@ impl Supervisor {
         }
         layout.write(&self.folder)?;
         let due = State::Due(Instant::now());
-        for part in self.parts.iter_mut().filter(|part| part.state == State::Ended) {
-            part.state = due;
+        for part in &mut self.parts {
+            let Process { id, role, pid, .. } = &part.process;
+            // A process may be dead, or dying, some time before the launcher reports it.
+            let is_lost = |pid| match layout.is_local(*role) {
+                true => is_ending(pid),
+                false => !presence::is_taken(&self.folder.presences().join(id)),
+            };
+            match part.state {
+                State::Ended => part.state = due,
+                State::Launched(_) | State::Adopted => part.is_replaced |= pid.is_some_and(is_lost),
+                State::Due(_) => {}
+            }
         }
         let (home, promoted) = (Home::read(&self.folder), self.layout.promoted_in(&layout));
         for (role, index) in layout.parts() {
@@ -300,5 +310,42 @@ impl Part {
         };
         let restart = std::mem::take(&mut self.is_replaced) || restart;
         self.state = if restart { State::Due(Instant::now() + self.restart_delay) } else { State::Ended };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_reload_revives_a_process_whose_end_is_yet_to_be_reported_and_none_that_ends_later() {
+        let root = tempfile::tempdir().unwrap();
+        let folder = Folder::at(root.path()).unwrap();
+        folder.create().unwrap();
+        let mut layout = Layout::read(&folder).unwrap();
+        (layout.disks, layout.settings.hosts) = (2, 2);
+        layout.write(&folder).unwrap();
+        let mut supervisor = Supervisor::new(folder, 1 << 30).unwrap();
+        supervisor.lay_out().unwrap();
+        let mut children = [0, 1].map(|_| Command::new("sleep").arg("600").spawn().unwrap());
+        let hosts = supervisor.parts.iter_mut().filter(|part| part.process.role == Role::Host);
+        for (part, child) in hosts.zip(&children) {
+            (part.state, part.process.pid) = (State::Launched(Instant::now()), Some(child.id()));
+        }
+
+        children[0].kill().unwrap();
+        let reloaded = supervisor.lay_out();
+        for child in &mut children {
+            child.kill().and_then(|()| child.wait()).unwrap();
+        }
+        reloaded.unwrap();
+        let hosts = supervisor.parts.iter_mut().filter(|part| part.process.role == Role::Host);
+        let is_revived = |part: &mut Part| {
+            part.after(&Ending::Killed, false);
+            matches!(part.state, State::Due(_))
+        };
+        assert_eq!(Vec::from_iter(hosts.map(is_revived)), [true, false]);
     }
 }

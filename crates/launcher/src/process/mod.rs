@@ -32,6 +32,16 @@ pub fn exists(pid: u32) -> bool {
     state(pid).is_some_and(|state| !matches!(state, 'Z' | 'X'))
 }
 
+/// Whether a process on this machine has ended, or is bound to: it has been sent SIGKILL, or has begun to exit. Its parent may
+/// not be told for a while yet.
+pub fn is_ending(pid: u32) -> bool {
+    let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { return true };
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    let pending = field("ShdPnd:").and_then(|mask| u128::from_str_radix(mask, 16).ok()).unwrap_or(0);
+    // An exit gives up the memory first.
+    pending >> (Signal::KILL.as_raw() - 1) & 1 == 1 || field("VmSize:").is_none()
+}
+
 /// Whether a process on this machine is stopped by a signal.
 pub fn is_frozen(pid: u32) -> bool {
     state(pid) == Some('T')
