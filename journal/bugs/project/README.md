@@ -12,3 +12,5 @@
 | [Equal files](a-test-of-equal-files-raced-its-submission.md) | A simulated test depended on which of two steps ended first. |
 | [A test](the-dashboards-500-steps.md) | The dashboard's tests demanded 500 steps in a fixed time. |
 | [Two tests](two-tests-that-failed-a-full-run.md) | One had an outdated expectation, and one read the previous page. |
+| [A test](a-race-of-two-speeds.md) | The test of one user's reads raced two speeds. |
+| [A test's helper](a-child-stopped-before-exec.md) | Tests could stop a job's process before it had begun its program. |
