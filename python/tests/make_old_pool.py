@@ -136,9 +136,10 @@ class Pool:
         rows = self("drops", job, *flags)
         return {"count": len(rows), "digest": digest_of(json.dumps(rows, sort_keys=True).encode())}
 
-    def adapter(self, job):
+    def adapter(self, job, step):
         with tempfile.TemporaryDirectory(dir=self.folder) as out:
-            self("export", job, out, "--adapter")
+            (exported,) = self("export", job, out, "--adapter")
+            assert exported["step"] == step, f"{job} was exported at step {exported['step']}, not {step}"
             return digest_of(Path(out, "adapter_model.safetensors").read_bytes())
 
     def view(self, job):
@@ -215,7 +216,7 @@ def fill(pool):
         "users": pool("user", "list"),
     }
     return answers | {
-        "adapter": pool.adapter("adapters"),
+        "adapter": pool.adapter("adapters", views["adapters"]["saved_step"]),
         "sweep": pool("sweep", "show", "rates"),
         "logged": pool.view("logged"),
     }

@@ -167,7 +167,7 @@ def test_its_adapters_and_its_sweep_go_on_and_their_job_files_change_nothing(tmp
     pool, answers = unpack(release, tmp_path)
     lose_the_store(tmp_path)
     with pool:
-        assert pool.adapter("adapters") == answers["adapter"]
+        assert pool.adapter("adapters", answers["views"]["adapters"]["saved_step"]) == answers["adapter"]
         pool("sweep", write_job("done", tmp_path, home_of(release)), *SWEEP)
         for job in "adapters", "spot", *SPLIT_BOUNDS:
             pool("submit", write_job(job, tmp_path, home_of(release)), f"--id={job}", "--no-wait")
