@@ -20,6 +20,6 @@ In the tester's cases the job now goes from 9.7 to 6.9 steps a second, with `sta
 
 A first version counted the time that the thread had waited for a core as part of the caller's pause. On a busy machine one user's queue then ran without a break, and others waited for up to 16 s. The test showed that.
 
-**Tests.** `one_users_reads_of_the_queue_hold_up_neither_anothers_steps_nor_her_requests` fails without the fix. `a_request_that_keeps_its_thread_busy_stops_no_task_of_the_server` guards the thread.
+**Tests.** [Two tests](../project/a-race-of-two-speeds.md) in `budgets.rs` fail without the fix. `a_request_that_keeps_its_thread_busy_stops_no_task_of_the_server` guards the thread.
 
 **Cost.** Requests without a budget, and TLS, now have one core and not four, and one user has half of it. A request may wait for the end of a read of the lease before its own begins.
