@@ -8,7 +8,6 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::Stdio;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::{Value, json};
@@ -472,12 +471,16 @@ fn a_released_host_is_started_only_if_it_is_to_train() {
     assert_eq!(workspace.run(&up(4))[0]["hosts"], 4);
 }
 
-/// Two Rays on one machine would compete for their default ports.
-static ONE_RAY: Mutex<()> = Mutex::new(());
+/// Two Rays on one machine would compete for their default ports, and each test may be a process of its own.
+fn await_turn_for_ray() -> fs::File {
+    let turn = fs::File::create(concat!(env!("CARGO_TARGET_TMPDIR"), "/ray.lock")).unwrap();
+    turn.lock().unwrap();
+    turn
+}
 
 /// Ray with one node of four cores.
-fn start_ray(workspace: &mut Workspace) -> (Daemon, MutexGuard<'static, ()>) {
-    let turn = ONE_RAY.lock().unwrap_or_else(PoisonError::into_inner);
+fn start_ray(workspace: &mut Workspace) -> (Daemon, fs::File) {
+    let turn = await_turn_for_ray();
     let port = reserved_port();
     workspace.environment.insert("RAY_ADDRESS", format!("127.0.0.1:{port}"));
     workspace.environment.insert("RAY_AUTH_TOKEN", trimtab_net::Secret::generate().expose());
