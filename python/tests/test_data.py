@@ -269,6 +269,8 @@ def test_a_parquet_page_that_fails_its_checksum_is_refused(tmp_path):
 
 QUESTION = {"role": "user", "content": "What is the class of a thing, and what is the thing made from?"}
 ANSWER = {"role": "assistant", "content": "It is made from its class."}
+ROLES_AND_CONTENTS = "{% for m in messages %}{{ m.role }}{{ m.content }}{% endfor %}"
+RENDERED = f"user{QUESTION['content']}assistant{ANSWER['content']}"
 
 
 def prepared_chat(folder, tokenizer, template, source, **options):
@@ -300,14 +302,14 @@ def test_messages_beside_a_text_are_not_dropped(text, file, tmp_path, chat_token
     records = [{"text": text, "messages": [QUESTION, ANSWER]}, {"text": None, "messages": []}] * 20
     write_jsonl(tmp_path / "chat.jsonl", records)
     pd.DataFrame(records).to_parquet(tmp_path / "chat.parquet")
-    arguments = tmp_path, chat_tokenizer, "{% for m in messages %}{{ m.role }}{% endfor %}", tmp_path / file
+    arguments = tmp_path, chat_tokenizer, ROLES_AND_CONTENTS, tmp_path / file
     if text:
         with pytest.raises(trimtab.BadInput, match="has both .* use --field"):
             prepared_chat(*arguments)
         trimtab.prepare(tmp_path / "plain", {"text": tmp_path / file})
         assert (tmp_path / "plain/text.tokens").read_text() == "A text.\n" * 20
     else:
-        assert prepared_chat(*arguments)[0] == "userassistant<|im_end|>" * 20
+        assert prepared_chat(*arguments)[0] == f"{RENDERED}<|im_end|>" * 20
 
 
 @pytest.mark.parametrize("file", ["docs.jsonl", "docs.parquet"])
@@ -318,10 +320,10 @@ def test_documents_with_messages_may_be_prepared_beside_conversations(messages, 
     pd.DataFrame(records).to_parquet(tmp_path / "docs.parquet")
     chat = write_jsonl(tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER]}] * 20)
     chat_tokenizer.save_pretrained(tmp_path / "tokenizer")
-    (template := tmp_path / "template.jinja").write_text("{% for m in messages %}{{ m.role }}{% endfor %}")
+    (template := tmp_path / "template.jinja").write_text(ROLES_AND_CONTENTS)
     sources = {"docs": tmp_path / file, "chat": chat}
     trimtab.prepare(tmp_path / "data", sources, tokenizer=tmp_path / "tokenizer", chat_template=template)
-    for name, wanted in {"docs": "A text.", "chat": "userassistant"}.items():
+    for name, wanted in {"docs": "A text.", "chat": RENDERED}.items():
         stored = np.fromfile(tmp_path / f"data/{name}.tokens", "<u2") % len(chat_tokenizer)
         assert chat_tokenizer.decode(stored.tolist()).count(wanted) == 20
 
@@ -347,10 +349,10 @@ def test_messages_and_tools_that_are_json_text_are_refused(name, file, tmp_path,
 @pytest.mark.parametrize("tools", ["[]", "null", "none", json.dumps([TOOL]), [json.dumps(TOOL)]])
 def test_tools_that_are_text_are_refused_only_if_they_change_the_conversation(tools, tmp_path, chat_tokenizer):
     source = write_jsonl(tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER], "tools": tools}] * 20)
-    template = "{% for m in messages %}{{ m.role }}{% endfor %}"
+    template = ROLES_AND_CONTENTS
     with pytest.raises(trimtab.BadInput, match="1 has tools that are not"):
         prepared_chat(tmp_path, chat_tokenizer, "{{ tools | tojson if tools }}" + template, source)
-    assert prepared_chat(tmp_path, chat_tokenizer, template, source)[0] == "userassistant<|im_end|>" * 20
+    assert prepared_chat(tmp_path, chat_tokenizer, template, source)[0] == f"{RENDERED}<|im_end|>" * 20
 
 
 @pytest.mark.parametrize("normalized", [(False, False), (False, True), (True, False), (True, True)])

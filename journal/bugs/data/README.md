@@ -85,3 +85,4 @@
 | [TR3](tr3-a-delta-tables-missing-file.md) | A Delta table that lacks a data file was prepared. |
 | [Without an id](removed-files-of-partitions-and-other-tables.md) | The removed files of a Delta partition, and of Iceberg and Hudi tables, were trained on. |
 | [IN4 again](in4-many-small-tables.md) | Five or more small JSON tables were read as text (partly open). |
+| [OU3 to OU8](ou3-ou8-conversations-trained-wrongly.md) | Conversations lost text, got a second generation prompt, or ignored the keys of other trainers. |

@@ -10,3 +10,4 @@
 | [finding-the-corpus](finding-the-corpus.md) | The kind of file with the most bytes decides what a source is, and side files never take its place. |
 | [resuming-uploads](resuming-uploads.md) | A data set waits on disk until it is on S3, and claims its prefix without conditional writes. |
 | [changing-a-runs-data](changing-a-runs-data.md) | A fork's job file holds each source's position, and a ramp's steps are cut as jobs of their sizes are. |
+| [whole-conversations](whole-conversations.md) | Tracers show that all of a conversation reaches its rendering, and other spellings are tried before it is refused. |

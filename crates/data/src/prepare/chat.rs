@@ -55,13 +55,17 @@ impl ChatFormat {
                 "is not valid Jinja, or not such as trimtab renders exactly ({error}); give another"
             ))
         })?;
+        if template.opens_another_answer() {
+            let problem = "ends with the generation prompt even after an answer; give one that prints it only if add_generation_prompt is true";
+            return Err(refuse(problem.into()));
+        }
         Ok(Self { template, separator: separator.to_owned() })
     }
 
     pub fn render(&self, Located { file, number, conversation }: &Located) -> Result<Rendered, DataError> {
         let mut rendered =
             self.template.render(conversation).map_err(|problem| records::refuse(file, *number, problem))?;
-        let Rendered { text, assistant } = &mut rendered;
+        let Rendered { text, assistant, .. } = &mut rendered;
         if !text.ends_with(&self.separator) && !text.trim_end().ends_with(&self.separator) {
             let content_bytes = text.trim_end().len();
             text.push_str(&self.separator);
@@ -119,7 +123,7 @@ impl ChatEncoder {
 
     /// Each token, and whether it is a target.
     pub fn encode(&self, conversation: &Located) -> Result<Vec<(u32, bool)>, DataError> {
-        let Rendered { text, assistant } = self.format.render(conversation)?;
+        let Rendered { text, assistant, .. } = self.format.render(conversation)?;
         let mask = |(token, bytes): (u32, std::ops::Range<usize>)| {
             // Some tokenizers trim white space from offsets, which can leave none.
             let end = bytes.end.max(bytes.start + 1);

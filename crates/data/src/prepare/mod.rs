@@ -6,6 +6,7 @@
 
 mod chat;
 mod delta;
+mod dialogue;
 mod files;
 mod jinja;
 mod listing;
@@ -17,11 +18,13 @@ mod records;
 mod sample;
 mod sniff;
 mod source;
+mod spellings;
 mod table;
 mod template;
 mod text;
 mod token_arrays;
 mod tokenizer;
+mod tracers;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};

@@ -10,11 +10,12 @@ use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::reader::RowIter;
 use parquet::record::{Field, Row};
-use parquet::schema::types::Type;
+use parquet::schema::types::{Type, TypePtr};
 use regex::Regex;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use super::dialogue::{KEYS, MEDIA_KEYS};
 use super::files::{Format, InputFile, OnRead};
 use super::parquet_json::{self, StandIn};
 use super::table::{RowError, Rows};
@@ -203,8 +204,13 @@ fn parse_json(json: &[u8], field: Option<&str>) -> Result<Option<Record>, String
             document(serde_json::from_str::<String>(text).map_err(not_json)?, field)
         }
         messages if messages.starts_with('[') => {
-            let tools = Some(value_of(TOOLS_FIELD)).filter(|tools| *tools != NOT_FINITE).unwrap_or("null");
-            let json = format!(r#"{{{}:{messages},"{TOOLS_FIELD}":{tools}}}"#, Value::from(field));
+            let is_present = |key: &&str| !["null", NOT_FINITE, "[]", "\"\""].contains(&value_of(key));
+            MEDIA_KEYS.into_iter().find(is_present).map_or(Ok(()), refuse_media)?;
+            let others = KEYS
+                .into_iter()
+                .filter(|key| *key != field && !["null", NOT_FINITE].contains(&value_of(key)));
+            let others = String::from_iter(others.map(|key| format!(r#","{key}":{}"#, value_of(key))));
+            let json = format!("{{{}:{messages}{others}}}", Value::from(field));
             if !finite.is_empty() && json.contains(NOT_FINITE) {
                 return Err("has NaN or Infinity in its conversation; replace that with null".into());
             }
@@ -218,6 +224,12 @@ fn parse_json(json: &[u8], field: Option<&str>) -> Result<Option<Record>, String
         None if field.is_none() && has_conversation() => parse(MESSAGES_FIELD),
         found => Ok(found),
     }
+}
+
+fn refuse_media(key: &str) -> Result<(), String> {
+    Err(format!(
+        "has {key:?} beside its conversation; only text is trained, so remove such records, or that key"
+    ))
 }
 
 pub(super) fn with_finite_numbers(json: &str) -> String {
@@ -312,8 +324,12 @@ fn parquet<'a>(
     let present: Vec<_> = schema.get_fields().iter().map(|column| column.name()).collect();
     let fallback = field.unwrap_or(MESSAGES_FIELD);
     let field = choose_field(field, &present).map_err(|problem| DataError::bad_input(&file.path, problem))?;
-    let columns =
-        schema.get_fields().iter().filter(|column| [field, fallback, TOOLS_FIELD].contains(&column.name()));
+    let is_read = |column: &&TypePtr| [field, fallback].contains(&column.name());
+    // Beside plain text, no other column is fetched.
+    let has_lists =
+        schema.get_fields().iter().filter(is_read).any(|it| it.is_group() || parquet_json::is_json(it));
+    let is_beside = |name| has_lists && KEYS.iter().chain(&MEDIA_KEYS).any(|key| *key == name);
+    let columns = schema.get_fields().iter().filter(|column| is_read(column) || is_beside(column.name()));
     let projection = Type::group_type_builder(schema.name())
         .with_fields(columns.cloned().collect())
         .build()
@@ -383,6 +399,15 @@ fn parse_row_with(
         Some(Field::Bytes(text)) => document(text.data(), field),
         Some(Field::Null) => Ok(None),
         Some(Field::ListInternal(_)) => {
+            let is_present = |value: &Field| match value {
+                Field::ListInternal(list) => list.len() > 0,
+                Field::Str(text) => !text.is_empty(),
+                value => *value != Field::Null,
+            };
+            let mut media = row
+                .get_column_iter()
+                .filter(|(name, it)| MEDIA_KEYS.contains(&name.as_str()) && is_present(it));
+            media.next().map_or(Ok(()), |(name, _)| refuse_media(name))?;
             let json = parquet_json::of_row(row, columns, stand_in)?;
             Ok(Some(Record::Conversation(Conversation::new(json, field))))
         }

@@ -5,23 +5,77 @@
 //! - The assistant's parts are the template's `{% generation %}` blocks, if it has any. Otherwise each runs from
 //!   the end of the generation prompt to the end of that turn. A template that leaves this unclear is refused.
 //! - Where nothing closes an answer, the special token that opens the next turn is part of it.
+//! - A generation prompt that the template prints although it is told not to is cut off.
+//! - Messages whose text would not all be rendered are [spelled](spellings) in another way, or refused.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::dialogue::{Dialogue, is_answer, message, role};
 use super::jinja::{self, Error, Rendered, Template, Value};
-use super::records::{Conversation, TOOLS_FIELD};
+use super::records::Conversation;
+use super::{spellings, tracers};
 use crate::SpecialTokens;
 use crate::special_tokens::ANSWER_ROLES;
 
 pub(super) struct ChatTemplate {
-    usual: Template,
+    usual: Parsed,
     /// The template for conversations with tools.
-    tool_use: Option<Template>,
+    tool_use: Option<Parsed>,
     /// The special tokens, by the names that a template knows them by.
     named_tokens: BTreeMap<String, String>,
     tokens: Delimiters,
     turn_openers: Vec<String>,
+}
+
+struct Parsed {
+    source: String,
+    template: Template,
+    /// Whether it ends with the generation prompt even without `add_generation_prompt`, as that of ERNIE 4.5 Thinking does.
+    always_prompts: bool,
+}
+
+impl Parsed {
+    fn new(source: &str, named_tokens: &BTreeMap<String, String>) -> Result<Self, Error> {
+        let template = Template::parse(source)?;
+        let always_prompts = always_prompts(&template, named_tokens).unwrap_or(false);
+        Ok(Self { source: source.into(), template, always_prompts })
+    }
+}
+
+fn run<'t>(
+    template: &'t Template,
+    named_tokens: &'t BTreeMap<String, String>,
+    messages: &[Value<'t>],
+    others: impl IntoIterator<Item = (Cow<'t, str>, Value<'t>)>,
+) -> Result<Rendered, Error> {
+    let tokens = named_tokens.iter().map(|(name, text)| (name.as_str(), text.as_str().into()));
+    let defaults = [
+        ("messages", Value::List(messages.into())),
+        ("tools", Value::None),
+        ("documents", Value::None),
+        ("add_generation_prompt", false.into()),
+    ];
+    template.render(tokens.chain(defaults).map(|(name, value)| (name.into(), value)).chain(others).collect())
+}
+
+/// Whether what follows the template's last loop starts as an answer does, and not only as any turn does.
+fn always_prompts(template: &Template, named_tokens: &BTreeMap<String, String>) -> Option<bool> {
+    let turns = ["user", "assistant", "user"].map(|role| message(role, "?".into()));
+    let [asked, answered, asked_again] =
+        [1, 2, 3].map(|count| run(template, named_tokens, &turns[..count], []).ok());
+    let (asked, answered, asked_again) = (asked?, answered?, asked_again?);
+    let ending = answered.text[answered.end_of_loops..].trim_start();
+    let shared_with = |opening: &str| &ending[..common_bytes(ending, opening.trim_start())];
+    let with_answer = shared_with(answered.text.strip_prefix(&asked.text[..asked.end_of_loops])?);
+    let with_question =
+        asked_again.text.strip_prefix(&answered.text[..answered.end_of_loops]).map_or("", shared_with);
+    Some(with_answer.get(with_question.len()..)?.chars().filter(|it| it.is_alphabetic()).count() > 1)
+}
+
+fn common_bytes(one: &str, other: &str) -> usize {
+    one.chars().zip(other.chars()).take_while(|(a, b)| a == b).map(|(a, _)| a.len_utf8()).sum()
 }
 
 /// What data sets call those who are not the assistant. Any further role is taken for the assistant's where nobody else answers.
@@ -57,13 +111,33 @@ impl ChatTemplate {
         let (bos, eos) = (special_tokens.bos_token.as_deref(), special_tokens.eos_token());
         let delimiters = [("bos_token", bos), ("eos_token", eos)].into_iter();
         let delimiters = delimiters.filter_map(|(name, text)| Some((name.into(), text?.into())));
+        let named_tokens = delimiters.chain(special_tokens.other_tokens.clone()).collect();
+        let parse = |source| Parsed::new(source, &named_tokens);
         Ok(Self {
-            usual: Template::parse(source)?,
-            tool_use: special_tokens.tool_use_template.as_deref().map(Template::parse).transpose()?,
-            named_tokens: delimiters.chain(special_tokens.other_tokens.clone()).collect(),
+            usual: parse(source)?,
+            tool_use: special_tokens.tool_use_template.as_deref().map(parse).transpose()?,
+            named_tokens,
             turn_openers: special_tokens.turn_openers.iter().map(|token| token.text.clone()).collect(),
             tokens: Delimiters { bos: bos.unwrap_or_default().into(), eos: eos.unwrap_or_default().into() },
         })
+    }
+
+    /// Whether a second answer is opened after the last one, in a way that cannot be cut off.
+    pub fn opens_another_answer(&self) -> bool {
+        let json = r#"{"messages": [{"role": "user", "content": "?"}, {"role": "assistant", "content": "The answer"}]}"#;
+        let opens = |it: &Rendered| {
+            let (before, after) = it.text.rsplit_once("The answer")?;
+            let count = |text: &str, word: &str| text.to_lowercase().matches(word).count();
+            // A closing tag may name the role too.
+            let closings =
+                count(after, "/assistant") + count(after, "assistant_end") + count(after, "end_assistant");
+            Some(count(before, "assistant") > 0 && count(after, "assistant") > closings)
+        };
+        let record = jinja::parse_json(json).ok().and_then(|it| Dialogue::of_record(&it, "messages").ok());
+        let text = |prompts| record.as_ref().and_then(|it| self.render_some(it, &it.messages, prompts).ok());
+        text(false)
+            .zip(text(true))
+            .is_some_and(|(without, with)| without.text == with.text && opens(&without) == Some(true))
     }
 
     /// If nothing closes an answer, as in GLM's template: the turns of a user and of a tool that follow one.
@@ -75,10 +149,12 @@ impl ChatTemplate {
             let json = format!(
                 r#"{{"messages": [{{"role": "user", "content": "?"}}, {{"role": "assistant", "content": "{ANSWER}"}}{next}]}}"#
             );
-            let text = self.render_record(&json, "messages").ok()?.text;
+            let text = self.render_probe(&json)?.text;
             Some(text.rsplit_once(ANSWER)?.1.trim().to_owned())
         };
-        if self.usual.has_generation_blocks || after_answer(None).is_none_or(|closing| !closing.is_empty()) {
+        if self.usual.template.has_generation_blocks
+            || after_answer(None).is_none_or(|closing| !closing.is_empty())
+        {
             return Vec::new();
         }
         ["user", "tool"].into_iter().filter_map(|role| after_answer(Some(role))).collect()
@@ -92,8 +168,8 @@ impl ChatTemplate {
             let json = format!(
                 r#"{{"messages": [{{"role": "user", "content": "?"}}, {{"role": "assistant", "content": "!"{calls}}}, {{"role": "{role}", "content": "{QUESTION}"}}]}}"#
             );
-            let Rendered { text, assistant } = self.render_record(&json, "messages").ok()?;
-            let block = assistant.last().filter(|_| self.usual.has_generation_blocks)?;
+            let Rendered { text, assistant, .. } = self.render_probe(&json)?;
+            let block = assistant.last().filter(|_| self.usual.template.has_generation_blocks)?;
             Some((text.get(block.clone())?.trim_end().to_owned(), text[block.end..].trim_start().to_owned()))
         };
         let Some(answer) = block_and_rest("", "user").filter(|(_, rest)| rest.starts_with(QUESTION)) else {
@@ -124,72 +200,123 @@ impl ChatTemplate {
         }
     }
 
-    fn render_record(&self, json: &str, field: &str) -> Result<Rendered, String> {
-        let record = jinja::parse_json(json).map_err(refusal)?;
-        let messages = match record.field(field) {
-            Some(Value::List(messages)) => {
-                messages.iter().map(normalized).collect::<Result<_, _>>().map_err(refusal)?
+    /// Whatever it leaves out.
+    fn render_probe(&self, json: &str) -> Option<Rendered> {
+        self.render_with_mask(&Dialogue::of_record(&jinja::parse_json(json).ok()?, "messages").ok()?).ok()
+    }
+
+    fn render_record<'t>(&'t self, json: &str, field: &str) -> Result<Rendered, String> {
+        let mut dialogue = Dialogue::of_record(&jinja::parse_json(json).map_err(refusal)?, field)?;
+        let source = &self.template_for(&dialogue).source;
+        for message in &mut dialogue.messages {
+            if let Some(standard) = spellings::with_standard_role(message, source) {
+                *message = standard;
             }
-            _ => Vec::new(),
-        };
-        if messages.iter().any(|message| role(message).is_none()) {
-            return Err(
-                r#"has a message with no role; write each as {"role": "user", "content": "..."}"#.into()
-            );
         }
-        let tools = record.field(TOOLS_FIELD).unwrap_or(&Value::None);
-        let rendered = self.render_messages(&messages, tools);
-        // Such a turn would be rendered, and silently get no loss, unless the template marks it.
-        let answers = messages.iter().filter(|message| role(message) == Some("assistant")).count();
-        let may_be_an_answer = |role: &&str| {
-            let is_of_a_prompt = PROMPT_ROLES.iter().any(|name| role.trim().eq_ignore_ascii_case(name));
-            *role != "assistant" && !is_of_a_prompt && (answers == 0 || names_the_assistant(role))
-        };
-        if let Some(role) = messages.iter().filter_map(role).find(may_be_an_answer)
-            && rendered.as_ref().is_ok_and(|it| it.assistant.len() <= answers)
-        {
-            return Err(format!("has a message with the role {role:?}; write \"assistant\""));
-        }
-        if are_schemas(tools) {
-            return rendered;
+        self.decode_arguments(&mut dialogue);
+        if are_schemas(&dialogue.tools) {
+            return self.render_whole(&dialogue);
         }
         // Other tools do no harm if the text is what it should be, as with a template that prints none.
-        let decoded = tools.as_text().and_then(|text| jinja::parse_json(text).ok()).filter(are_schemas);
+        let decoded = dialogue.tools.as_text().and_then(jinja::parse_json_text).filter(are_schemas);
         let none_and_one = || Vec::from_iter(["[]", "[{}]"].into_iter().flat_map(jinja::parse_json));
         let meant = decoded.map_or_else(none_and_one, |tools| vec![tools]);
+        let with_tools =
+            |tools: &Value<'t>| self.render_whole(&Dialogue { tools: tools.clone(), ..dialogue.clone() });
+        with_tools(&meant[0])?;
         let is_right = |rendered: &Rendered| {
-            meant
-                .iter()
-                .all(|tools| self.render_messages(&messages, tools).is_ok_and(|it| it.text == rendered.text))
+            meant.iter().all(|tools| with_tools(tools).is_ok_and(|it| it.text == rendered.text))
         };
-        rendered.ok().filter(is_right).ok_or_else(|| {
+        self.render_whole(&dialogue).ok().filter(is_right).ok_or_else(|| {
             "has tools that are not a list of objects; if they are JSON text, decode it".into()
         })
     }
 
-    fn render_messages<'t>(&'t self, messages: &[Value<'t>], tools: &Value<'t>) -> Result<Rendered, String> {
-        let template =
-            self.tool_use.as_ref().filter(|_| !matches!(tools, Value::None)).unwrap_or(&self.usual);
-        let render = |messages: &[_], add_generation_prompt: bool| {
-            let tokens = self.named_tokens.iter().map(|(name, text)| (name.as_str(), text.as_str().into()));
-            let variables = [
-                ("messages", Value::List(messages.into())),
-                ("tools", tools.clone()),
-                ("documents", Value::None),
-                ("add_generation_prompt", add_generation_prompt.into()),
-            ];
-            template.render(tokens.chain(variables).collect()).map_err(refusal)
-        };
-        let whole = render(messages, false)?;
-        if template.has_generation_blocks {
-            return Ok(whole);
+    /// Where the template has a form of its own for an object, as Gemma's has, and would print JSON text as it is.
+    fn decode_arguments<'t>(&'t self, dialogue: &mut Dialogue<'t>) {
+        let Some(both) = spellings::of_encoded_arguments(&dialogue.messages) else { return };
+        let texts = both.each_ref().map(|it| self.render_some(dialogue, it, false).map(|it| it.text));
+        let ([objects, _], [Ok(of_objects), Ok(of_texts)]) = (both, texts) else { return };
+        let is_pythons_form = of_objects.matches("{'").count() > of_texts.matches("{'").count();
+        if of_objects != of_texts && !is_pythons_form {
+            dialogue.messages = objects;
         }
-        let text_of = |messages: &[_], prompts| render(messages, prompts).map(|it| it.text);
-        let turns = (0..messages.len()).filter(|turn| role(&messages[*turn]) == Some("assistant"));
-        let assistant = turns.map(|turn| find_turn(&whole.text, &messages[..=turn], &self.tokens, &text_of));
-        let assistant = assistant.map(|turn| turn.map(|turn| self.with_opener(&whole.text, turn)));
-        Ok(Rendered { assistant: assistant.collect::<Result<_, _>>()?, text: whole.text })
     }
+
+    /// In the first spelling of which the template leaves nothing out.
+    fn render_whole<'t>(&'t self, dialogue: &Dialogue<'t>) -> Result<Rendered, String> {
+        let check = |dialogue: &Dialogue<'t>| {
+            tracers::check(dialogue, &|messages| Ok(self.render_some(dialogue, messages, false)?.text))
+        };
+        let Err(problem) = check(dialogue) else { return self.render_with_mask(dialogue) };
+        let others = spellings::others(&dialogue.messages, &self.template_for(dialogue).source);
+        let mut others = others.into_iter().map(|messages| Dialogue { messages, ..dialogue.clone() });
+        match others.find(|it| check(it).is_ok()) {
+            Some(other) => self.render_with_mask(&other),
+            None => Err(unknown_answer(&dialogue.messages).unwrap_or(problem)),
+        }
+    }
+
+    fn template_for(&self, dialogue: &Dialogue) -> &Parsed {
+        self.tool_use.as_ref().filter(|_| !matches!(dialogue.tools, Value::None)).unwrap_or(&self.usual)
+    }
+
+    fn render_some<'t>(
+        &'t self,
+        dialogue: &Dialogue<'t>,
+        messages: &[Value<'t>],
+        prompts: bool,
+    ) -> Result<Rendered, String> {
+        let Parsed { template, always_prompts, .. } = self.template_for(dialogue);
+        let variables = dialogue.variables.iter().map(|(name, value)| (name.clone().into(), value.clone()));
+        let fixed =
+            [("tools".into(), dialogue.tools.clone()), ("add_generation_prompt".into(), prompts.into())];
+        let mut rendered =
+            run(template, &self.named_tokens, messages, variables.chain(fixed)).map_err(refusal)?;
+        if *always_prompts && !prompts {
+            rendered.text.truncate(rendered.end_of_loops);
+            rendered.assistant.retain(|block| block.end <= rendered.end_of_loops);
+        }
+        Ok(rendered)
+    }
+
+    fn render_with_mask<'t>(&'t self, dialogue: &Dialogue<'t>) -> Result<Rendered, String> {
+        let Dialogue { messages, has_loss, .. } = dialogue;
+        let mut whole = self.render_some(dialogue, messages, false)?;
+        let answers = Vec::from_iter((0..messages.len()).filter(|turn| is_answer(&messages[*turn])));
+        // Such a turn would be rendered, and silently get no loss, unless the template marks it.
+        if let Some(problem) = unknown_answer(messages).filter(|_| whole.assistant.len() <= answers.len()) {
+            return Err(problem);
+        }
+        let text_of = |messages: &[_], prompts| Ok(self.render_some(dialogue, messages, prompts)?.text);
+        let find = |turn: usize| find_turn(&whole.text, &messages[..=turn], &self.tokens, &text_of);
+        let (kept, excluded): (Vec<_>, Vec<_>) = answers.iter().copied().partition(|turn| has_loss[*turn]);
+        if !self.template_for(dialogue).template.has_generation_blocks {
+            let turns = kept.into_iter().map(|turn| find(turn).map(|it| self.with_opener(&whole.text, it)));
+            whole.assistant = turns.collect::<Result<_, _>>()?;
+        } else if whole.assistant.len() == answers.len() {
+            let mut answers = answers.iter();
+            whole.assistant.retain(|_| answers.next().is_some_and(|turn| has_loss[*turn]));
+        } else {
+            for turn in excluded {
+                let problem = "that is to have no loss; give a --chat-template with one {% generation %} block for each answer";
+                let Range { start, end } = find(turn).map_err(|_| dialogue.about(turn, problem))?;
+                whole.assistant.retain(|block| block.end <= start || block.start >= end);
+            }
+        }
+        Ok(whole)
+    }
+}
+
+/// The refusal of a message that may be an answer under another role.
+fn unknown_answer(messages: &[Value]) -> Option<String> {
+    let has_answer = messages.iter().any(is_answer);
+    let may_be_an_answer = |role: &&str| {
+        let is_of_a_prompt = PROMPT_ROLES.iter().any(|name| role.trim().eq_ignore_ascii_case(name));
+        *role != "assistant" && !is_of_a_prompt && (!has_answer || names_the_assistant(role))
+    };
+    let role = messages.iter().map(role).find(may_be_an_answer)?;
+    Some(format!("has a message with the role {role:?}; write \"assistant\""))
 }
 
 fn refusal(error: Error) -> String {
@@ -206,23 +333,6 @@ fn are_schemas(tools: &Value) -> bool {
     }
 }
 
-/// A message as transformers hands it to a template: without the keys that are null, as Parquet's absent ones are, and
-/// with its reasoning under the names that templates read.
-fn normalized<'t>(message: &Value<'t>) -> Result<Value<'t>, Error> {
-    let Value::Map(pairs) = message else { return Ok(Value::None) };
-    let is_present = |value: &&Value| !matches!(value, Value::None);
-    let reasoning = ["reasoning_content", "thinking", "reasoning"]
-        .into_iter()
-        .find_map(|key| message.field(key).filter(is_present));
-    let alias = |key: &str| reasoning.map(|text| (key.into(), text.clone()));
-    let own = pairs.iter().filter(|(_, value)| is_present(&value)).cloned();
-    Value::map(alias("thinking").into_iter().chain(own).chain(alias("reasoning_content")))
-}
-
-fn role<'a>(message: &'a Value) -> Option<&'a str> {
-    message.field("role")?.as_text()
-}
-
 /// Where the last of `messages`, which is the assistant's, lies in the `whole` conversation's text.
 fn find_turn<'t>(
     whole: &str,
@@ -235,7 +345,7 @@ fn find_turn<'t>(
          --chat-template that marks the assistant's text with {% generation %}"
             .to_owned()
     };
-    let user = Value::Map(vec![("role".into(), "user".into()), ("content".into(), "?".into())].into());
+    let user = message("user", "?".into());
     let end = end_of_turn(whole, messages, tokens, &user, render)?.ok_or_else(unclear)?;
     let before = &messages[..messages.len() - 1];
     let prompt = if before.is_empty() {
@@ -247,9 +357,7 @@ fn find_turn<'t>(
         }
         render(before, true)?
     };
-    let start =
-        prompt.chars().zip(whole.chars()).take_while(|(a, b)| a == b).map(|(a, _)| a.len_utf8()).sum();
-    Ok(start..end)
+    Ok(common_bytes(&prompt, whole)..end)
 }
 
 /// Where the last of `messages` ends in `whole`, or `None` if that is unclear.

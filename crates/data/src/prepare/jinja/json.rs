@@ -32,6 +32,16 @@ pub fn parse<'t>(json: &str) -> Result<Value<'t>> {
     })
 }
 
+/// The same for any text, which need not be JSON.
+pub fn parse_text<'t>(text: &str) -> Option<Value<'t>> {
+    serde_json::from_str::<serde_json::Value>(text).ok().and_then(|_| parse(text.trim()).ok())
+}
+
+/// What the filter `tojson` gives.
+pub fn to_json(value: &Value) -> Result<String> {
+    dumps(value, Given::default())
+}
+
 struct InOrder;
 
 impl<'de> Visitor<'de> for InOrder {

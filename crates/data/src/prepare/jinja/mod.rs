@@ -14,7 +14,7 @@ mod render;
 mod text;
 mod value;
 
-pub(super) use json::parse as parse_json;
+pub(super) use json::{parse as parse_json, parse_text as parse_json_text, to_json};
 pub(super) use parser::Template;
 pub(super) use render::Rendered;
 pub(super) use value::Value;

@@ -1,5 +1,6 @@
 //! Runs a template's statements, with Jinja's rules for scopes and loops.
 
+use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -20,6 +21,8 @@ static NO_NAMES: Names = Names::new();
 pub struct Rendered {
     pub text: String,
     pub assistant: Vec<Range<usize>>,
+    /// Where the text of the template's last loop ends.
+    pub end_of_loops: usize,
 }
 
 impl Rendered {
@@ -33,7 +36,7 @@ impl Rendered {
 
 impl Template {
     /// The assistant's ranges are those of the `{% generation %}` blocks.
-    pub fn render<'t>(&'t self, variables: BTreeMap<&'t str, Value<'t>>) -> Result<Rendered> {
+    pub fn render<'t>(&'t self, variables: BTreeMap<Cow<'t, str>, Value<'t>>) -> Result<Rendered> {
         let run = Rc::new(Run { variables, depth: Cell::new(0), namespaces: RefCell::default() });
         let scope = Scope { run, outer: None, names: &self.body.names, variables: RefCell::default() };
         Rc::new(scope).capture(&self.body)
@@ -42,7 +45,7 @@ impl Template {
 
 /// What all scopes of one rendering share.
 struct Run<'t> {
-    variables: BTreeMap<&'t str, Value<'t>>,
+    variables: BTreeMap<Cow<'t, str>, Value<'t>>,
     depth: Cell<usize>,
     namespaces: RefCell<Vec<Rc<RefCell<Pairs<'t>>>>>,
 }
@@ -161,7 +164,9 @@ impl<'t> Scope<'t> {
                     super::value::position(branches, |(condition, _)| self.value(condition)?.is_true())?;
                 return self.run_all(taken.map_or(otherwise, |at| &branches[at].1), out);
             }
-            Action::For(statement) => return self.repeat(statement, out),
+            Action::For(statement) => {
+                return self.repeat(statement, out).inspect(|_| out.end_of_loops = out.text.len());
+            }
             Action::Set(target, expression) => self.assign(target, self.value(expression)?)?,
             Action::With(assignments, body) => {
                 let scope = self.inner(&body.names);

@@ -98,6 +98,24 @@ impl<'t> Value<'t> {
         pairs.iter().find(|(key, _)| key.as_text() == Some(name)).map(|(_, value)| value)
     }
 
+    /// A map with `value` under a text. Anything else stays as it is.
+    pub fn with(&self, name: &str, value: Self) -> Self {
+        let Self::Map(pairs) = self else { return self.clone() };
+        let mut pairs = pairs.to_vec();
+        match pairs.iter_mut().find(|(key, _)| key.as_text() == Some(name)) {
+            Some((_, old)) => *old = value,
+            None => pairs.push((name.into(), value)),
+        }
+        Self::Map(pairs.into())
+    }
+
+    /// A map without these keys. Anything else stays as it is.
+    pub fn without(&self, names: &[&str]) -> Self {
+        let Self::Map(pairs) = self else { return self.clone() };
+        let kept = pairs.iter().filter(|(key, _)| key.as_text().is_none_or(|it| !names.contains(&it)));
+        Self::Map(Vec::from_iter(kept.cloned()).into())
+    }
+
     pub(super) fn kind(&self) -> &'static str {
         match self {
             Self::Undefined => "an undefined value",

@@ -1,0 +1,243 @@
+//! What a record means as a conversation.
+//!
+//! Invariant: each key by which OpenAI's format, TRL, Axolotl, LLaMA-Factory, ms-swift or torchtune changes a
+//! conversation's text or loss is heeded or refused. Every error completes a sentence that starts with the record's place.
+
+use super::jinja::{self, Value};
+use super::records::TOOLS_FIELD;
+
+/// The keys of a record that count beside its messages.
+pub(super) const KEYS: [&str; 11] = [
+    TOOLS_FIELD,
+    "functions",
+    "system",
+    "history",
+    "prompt",
+    "chat_template_kwargs",
+    "enable_thinking",
+    "loss_scale",
+    "label",
+    "kto_tag",
+    "chosen",
+];
+/// These keys of a record hold what is no text.
+pub(super) const MEDIA_KEYS: [&str; 6] = ["image", "images", "video", "videos", "audio", "audios"];
+/// A message may have its reasoning under any of these.
+pub(super) const REASONING_KEYS: [&str; 4] = ["reasoning_content", "thinking", "reasoning", "thoughts"];
+/// The keys that say whether a message has a loss, each with its value for "yes".
+const LOSS_KEYS: [(&str, bool); 9] = [
+    ("weight", true),
+    ("loss", true),
+    ("loss_scale", true),
+    ("loss_mask", true),
+    ("step_loss_mask", true),
+    ("train", true),
+    ("training", true),
+    ("trainable", true),
+    ("masked", false),
+];
+/// Of those, the ones with which other trainers give a prompt a loss.
+const PROMPT_LOSS_KEYS: [&str; 4] = ["train", "training", "trainable", "masked"];
+/// `apply_chat_template` takes these for itself, and hands any other to the template.
+const RESERVED_ARGUMENTS: [&str; 4] =
+    ["messages", "chat_template", "add_generation_prompt", "continue_final_message"];
+
+#[derive(Clone)]
+pub(super) struct Dialogue<'t> {
+    /// Each is a map with a role.
+    pub messages: Vec<Value<'t>>,
+    /// For each message, whether it is an answer that has a loss.
+    pub has_loss: Vec<bool>,
+    pub tools: Value<'t>,
+    /// Further variables of the template.
+    pub variables: Vec<(String, Value<'t>)>,
+    /// How many of the messages stand before the record's own list.
+    pub added: usize,
+}
+
+impl<'t> Dialogue<'t> {
+    pub fn of_record(record: &Value<'t>, field: &str) -> Result<Self, String> {
+        let own = if let Some(Value::List(messages)) = record.field(field) { messages } else { &[][..] };
+        let own = own.iter().map(normalized).collect::<Result<Vec<_>, _>>()?;
+        let mut messages = history(record)?;
+        let mut has_loss = Vec::from_iter(messages.iter().map(is_answer));
+        // A record of TRL may keep the start of its conversation apart, and that has no loss.
+        if let Some(Value::List(prompt)) = record.field("prompt")
+            && field != "prompt"
+            && own.first().is_some_and(is_answer)
+        {
+            messages.extend(prompt.iter().map(normalized).collect::<Result<Vec<_>, _>>()?);
+            has_loss.resize(messages.len(), false);
+        }
+        if let Some(system) = system_message(record, messages.first().or(own.first()))? {
+            messages.insert(0, system);
+            has_loss.insert(0, false);
+        }
+        let added = messages.len();
+        messages.extend(own);
+        let mut dialogue =
+            Self { messages, has_loss, tools: tools(record), variables: variables(record)?, added };
+        for index in added..dialogue.messages.len() {
+            let has_loss = has_a_loss(&dialogue.messages[index]);
+            dialogue.has_loss.push(has_loss.map_err(|problem| dialogue.about(index, problem))?);
+        }
+        if let Some(at) = dialogue.variables.iter().position(|(name, _)| name == TOOLS_FIELD) {
+            dialogue.tools = dialogue.variables.remove(at).1;
+        }
+        dialogue.check_is_an_example(record).map(|()| dialogue)
+    }
+
+    /// Names a message, and goes on with `problem`.
+    pub fn about(&self, index: usize, problem: impl std::fmt::Display) -> String {
+        let number = index.checked_sub(self.added).map(|it| format!(" (number {})", it + 1));
+        let (role, number) = (role(&self.messages[index]), number.unwrap_or_default());
+        format!("has a message with the role {role:?}{number} {problem}")
+    }
+
+    fn check_is_an_example(&self, record: &Value) -> Result<(), String> {
+        let is_false = |key: &&str| matches!(record.field(key), Some(Value::Boolean(false)));
+        if let Some(key) = ["label", "kto_tag"].into_iter().find(is_false) {
+            return Err(format!("is marked as a bad example by {key:?}; remove such records, or that key"));
+        }
+        if present(record, "chosen").is_some() && !self.messages.last().is_some_and(is_answer) {
+            return Err(r#"has its last answer under "chosen"; append that to the messages"#.into());
+        }
+        match present(record, "loss_scale") {
+            Some(scale) if scale.as_text() != Some("default") => {
+                Err(r#"has a "loss_scale"; remove it, and give each answer without a loss "weight": 0"#
+                    .into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(super) fn role<'a>(message: &'a Value) -> &'a str {
+    message.field("role").and_then(Value::as_text).unwrap_or_default()
+}
+
+pub(super) fn is_answer(message: &Value) -> bool {
+    role(message) == "assistant"
+}
+
+/// What a map has under `key`, unless that is null or empty, as tables write what is absent.
+pub(super) fn present<'a, 't>(map: &'a Value<'t>, key: &str) -> Option<&'a Value<'t>> {
+    map.field(key).filter(|value| match value {
+        Value::None => false,
+        Value::Text(text) => !text.is_empty(),
+        Value::List(items) => !items.is_empty(),
+        _ => true,
+    })
+}
+
+pub(super) fn message<'t>(role: &str, content: Value<'t>) -> Value<'t> {
+    Value::Map(vec![("role".into(), role.into()), ("content".into(), content)].into())
+}
+
+/// Tables often keep a list or a map as JSON text.
+pub(super) fn decoded<'t>(value: &Value<'t>) -> Value<'t> {
+    value.as_text().and_then(jinja::parse_json_text).unwrap_or_else(|| value.clone())
+}
+
+/// A message as transformers hands it to a template: without the keys that are null, as Parquet's absent ones are, and
+/// with its reasoning under the names that templates read.
+fn normalized<'t>(message: &Value<'t>) -> Result<Value<'t>, String> {
+    let (Value::Map(pairs), Some(Value::Text(_))) = (message, message.field("role")) else {
+        return Err(r#"has a message with no role; write each as {"role": "user", "content": "..."}"#.into());
+    };
+    let is_present = |value: &&Value| !matches!(value, Value::None);
+    let reasoning = REASONING_KEYS[..3].iter().find_map(|key| message.field(key).filter(is_present));
+    let alias = |key: &str| reasoning.map(|text| (key.into(), text.clone()));
+    let own = pairs.iter().filter(|(_, value)| is_present(&value)).cloned();
+    Value::map(alias("thinking").into_iter().chain(own).chain(alias("reasoning_content")))
+        .map_err(|error| error.to_string())
+}
+
+/// LLaMA-Factory and ms-swift keep earlier turns as pairs of a question and an answer.
+fn history<'t>(record: &Value<'t>) -> Result<Vec<Value<'t>>, String> {
+    let refusal = || r#"has a "history" that is no list of pairs of texts; repair or remove it"#.to_owned();
+    let turns = |pair: &Value<'t>| match pair {
+        Value::List(pair) if pair.len() == 2 && pair.iter().all(|it| it.as_text().is_some()) => {
+            Ok([message("user", pair[0].clone()), message("assistant", pair[1].clone())])
+        }
+        _ => Err(refusal()),
+    };
+    match present(record, "history").map(decoded) {
+        None => Ok(Vec::new()),
+        Some(Value::List(pairs)) => Ok(pairs.iter().map(turns).collect::<Result<Vec<_>, _>>()?.concat()),
+        Some(_) => Err(refusal()),
+    }
+}
+
+/// The message that the record's `system` stands for, unless `first` is that already.
+fn system_message<'t>(record: &Value<'t>, first: Option<&Value>) -> Result<Option<Value<'t>>, String> {
+    let Some(system) = present(record, "system") else { return Ok(None) };
+    let text = system.as_text().ok_or(r#"has a "system" that is no text; repair or remove it"#)?;
+    match first.filter(|it| role(it) == "system").map(|it| it.field("content").and_then(Value::as_text)) {
+        None => Ok(Some(message("system", system.clone()))),
+        Some(Some(own)) if own.trim() == text.trim() => Ok(None),
+        Some(_) => Err(r#"has both a "system" and another system message; remove one of them"#.into()),
+    }
+}
+
+/// OpenAI's earlier format has bare `functions`.
+fn tools<'t>(record: &Value<'t>) -> Value<'t> {
+    let wrap = |it: &Value<'t>| match it.field("function") {
+        None => Value::Map(vec![("type".into(), "function".into()), ("function".into(), it.clone())].into()),
+        Some(_) => it.clone(),
+    };
+    match (present(record, TOOLS_FIELD), present(record, "functions").map(decoded)) {
+        (None, Some(Value::List(functions))) => Value::List(functions.iter().map(wrap).collect()),
+        _ => record.field(TOOLS_FIELD).cloned().unwrap_or(Value::None),
+    }
+}
+
+fn variables<'t>(record: &Value<'t>) -> Result<Vec<(String, Value<'t>)>, String> {
+    let mut variables =
+        Vec::from_iter(present(record, "enable_thinking").map(|it| ("enable_thinking".into(), it.clone())));
+    match present(record, "chat_template_kwargs").map(decoded) {
+        None => {}
+        Some(Value::Map(pairs)) => {
+            let given = pairs.iter().filter(|(_, value)| !matches!(value, Value::None));
+            variables.extend(given.filter_map(|(name, it)| Some((name.as_text()?.to_owned(), it.clone()))));
+        }
+        Some(_) => return Err(r#"has "chat_template_kwargs" that are no object; repair them"#.into()),
+    }
+    match variables.iter().find(|(name, _)| RESERVED_ARGUMENTS.contains(&name.as_str())) {
+        Some((name, _)) => Err(format!(r#"has {name:?} among its "chat_template_kwargs"; remove it"#)),
+        None => Ok(variables),
+    }
+}
+
+/// An error completes [`Dialogue::about`].
+fn has_a_loss(message: &Value) -> Result<bool, String> {
+    let parts = if let Some(Value::List(parts)) = message.field("content") { parts } else { &[][..] };
+    let of_parts = LOSS_KEYS
+        .iter()
+        .map(|it| it.0)
+        .find(|key| parts.iter().any(|part| present(part, "type").is_some() && present(part, key).is_some()));
+    let details = ["train_detail", "training_detail"].into_iter().find(|key| present(message, key).is_some());
+    if let Some(key) = details.or(of_parts) {
+        return Err(format!(
+            r#"in which {key:?} chooses parts for the loss; remove it, or exclude the whole answer with "weight": 0"#
+        ));
+    }
+    let mut has_loss = is_answer(message);
+    if has_loss && matches!(message.field("eot"), Some(Value::Boolean(false))) {
+        return Err(r#"whose "eot" leaves its turn open; join it to the next, or write "tool_calls""#.into());
+    }
+    for (key, yes) in LOSS_KEYS {
+        let is_wanted = match present(message, key) {
+            None => continue,
+            Some(Value::Boolean(value)) => *value == yes,
+            Some(Value::Integer(value @ (0 | 1))) => (*value == 1) == yes,
+            Some(Value::Float(value)) if [0.0, 1.0].contains(value) => (*value == 1.0) == yes,
+            Some(_) => return Err(format!("whose {key:?} is not 0, 1, true or false; write one of those")),
+        };
+        if is_wanted && !is_answer(message) && PROMPT_LOSS_KEYS.contains(&key) {
+            return Err(format!("whose {key:?} asks for a loss, which only answers have; remove that key"));
+        }
+        has_loss &= is_wanted;
+    }
+    Ok(has_loss)
+}
