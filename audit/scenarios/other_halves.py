@@ -228,7 +228,7 @@ optimizer.clip_norm=0.01 balance.capacity_factor=2 balance.overflow=drop balance
 balance.group_tokens=256 balance.spill=false balance.steer.dither=0 balance.pid.kp=0.1 balance.pid.ki=0.1
 balance.sign.rate=0.1 balance.quantile.gain=0.5 balance.quantile.cutoff=midway balance.aux.weight=0.5 eval.every=1
 eval.tokens=512 save.copies=3 save.every=2 save.keep_every=2 save.snapshot_every=3 numerics.factors=f32
-numerics.tiny_gradients=true exchange.precision=bf16 parallelism.microbatch_tokens=256 parallelism.partition_tokens=256
+rules=1 exchange.precision=bf16 parallelism.microbatch_tokens=256 parallelism.partition_tokens=256
 parallelism.expert_parallel_size=2 parallelism.microbatches_in_flight=1 parallelism.recompute=true
 numerics.head_samples=16 numerics.backward_factors=int8 parallelism.pipeline_stages=2 checks.one_in=1 save.min_racks=1
 data.packing=wrapped numerics.logit_factors=int7 numerics.forward_factors=int7"""

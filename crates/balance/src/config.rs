@@ -24,12 +24,6 @@ pub struct BalanceConfig {
     pub capacity_factor: f64,
     /// What happens to an assignment whose expert is full.
     pub overflow: Overflow,
-    /// See [`GroupLimit::leaves_full_groups`](crate::GroupLimit::leaves_full_groups).
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub leaves_full_groups: Option<bool>,
-    /// See [`GroupLimit::moves_whole_tokens`](crate::GroupLimit::moves_whole_tokens).
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub moves_whole_tokens: Option<bool>,
     /// Steps by which global counts reach the controller late.
     // It shows how the controller bears late counts. It gains nothing itself: the lower loss that was seen with it came
     // from the groups that it turns on. It is off because it raised the drops of 512 experts from 0.001% to 0.036% at a
@@ -275,8 +269,6 @@ impl Default for BalanceConfig {
             capacity_factor: 1.25,
             overflow: Overflow::Reroute,
             count_lag: CountLag::Fixed(0),
-            leaves_full_groups: None,
-            moves_whole_tokens: None,
             slices: None,
             group_tokens: None,
             spill: true,

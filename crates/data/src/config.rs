@@ -22,8 +22,9 @@ pub struct DataConfig {
     /// Shares of the sources over time. Empty means in proportion to their sizes.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub mixture: Vec<Phase>,
-    /// Whether what rounding leaves of a phase's quotas counts in the next. Binding sets it for a new job with many phases.
-    pub carries_quotas: Option<bool>,
+    /// Whether what rounding leaves of a phase's quotas counts in the next. It is no key, but one of the job's rules.
+    #[serde(skip)]
+    pub carries_quotas: bool,
     /// How conversations become sequences. Binding sets it for a new job that has any. A job that was saved without it
     /// wraps them.
     pub packing: Option<Packing>,

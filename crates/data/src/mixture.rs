@@ -77,7 +77,7 @@ impl Mixture {
         let (steps, drawn) = (position.batches_in_phase.into(), drawn.collect());
         let start =
             Progress { steps, drawn, remainders: position.remainders, phases: position.phases.unwrap_or(0) };
-        Ok(Self::new(&schedule, start, config.carries_quotas == Some(true)))
+        Ok(Self::new(&schedule, start, config.carries_quotas))
     }
 
     /// Each phase is its first step, the sources' weights, and the sequences in each of its steps. The first goes on from `start`.

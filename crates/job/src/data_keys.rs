@@ -15,11 +15,6 @@ impl JobSpec {
         self.eval.digests.extend(digests.unwrap_or_default());
         let earlier = earlier.filter(|job| job.data_digest == data.digest()).map(|job| &job.spec.data);
         let is_new = self.fork.is_none() && earlier.is_none_or(|saved| saved.packing.is_some());
-        if earlier.is_some_and(|saved| saved.carries_quotas.is_none()) {
-            self.data.carries_quotas.take_if(|is_set| !*is_set);
-        } else if self.fork.is_none() && self.has_many_phases() {
-            self.data.carries_quotas.get_or_insert(true);
-        }
         if !data.has_loss_mask() {
             // The two packings hold out different conversations, so a fork remembers that its parent wrapped them.
             self.data.packing.take_if(|packing| self.fork.is_none() || *packing == Packing::Whole);
@@ -42,13 +37,6 @@ impl JobSpec {
         let past = self.data.position.as_ref().and_then(|it| it.phases).unwrap_or(0);
         let own = self.data.mixture.len().max(1) + self.tokens_per_step.0.len().saturating_sub(1);
         own > ROUNDED_PHASES.saturating_sub(past).into()
-    }
-
-    /// Keeps the default from changing the batches of a job that has been bound, if it is bound again as a new one.
-    pub(crate) fn pin_rounding(&mut self) {
-        if self.has_many_phases() {
-            self.data.carries_quotas.get_or_insert(false);
-        }
     }
 
     /// Whether this job, which trains on `data`, wraps conversations or goes on from one that did.
@@ -106,11 +94,7 @@ impl JobSpec {
         let mut spec = self.clone();
         (spec.data.truncated_share, spec.data.stop_tokens, spec.data.doubt) = (None, None, None);
         spec.eval.digests.clear();
-        // No default is applied to a fork, and earlier clients refuse the key.
-        if spec.fork.is_none() {
-            spec.pin_rounding();
-        }
-        spec.pin_later_rules();
+        spec.pin_rules();
         spec.to_toml()
     }
 

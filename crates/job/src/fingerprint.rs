@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 
 use toml::Value;
 
-use crate::JobSpec;
+use crate::{JobSpec, Rules};
 
 /// These always count, so their defaults may change. Never add to them.
 const FIRST_KEYS: &str = "
@@ -48,7 +48,9 @@ fn hash(keys: &Keys, defaults: &Keys, data_digest: blake3::Hash) -> blake3::Hash
 
 fn keys_of(spec: &JobSpec) -> Keys {
     let mut keys = Keys::new();
-    flatten("", &spec.result_keys().to_current_table().into(), &mut keys);
+    let mut result = spec.result_keys();
+    result.rules = Rules::in_earlier_keys(result.rules.number());
+    flatten("", &result.to_current_table().into(), &mut keys);
     keys.extend(spec.retired_values().map(|(key, value)| (key.to_owned(), text(&value))));
     keys
 }

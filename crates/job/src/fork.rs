@@ -11,20 +11,20 @@ use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 use trimtab_data::{Dataset, Packing};
 
-use crate::parse::{apply_override, explain, parse_table};
-use crate::{Job, JobError, JobSpec, retired};
+use crate::parse::{apply_override, parse_table};
+use crate::{Job, JobError, JobSpec, Rules, retired};
 
 /// Of the keys and sections that change the result, those that a fork may change.
 const CHANGEABLE: &[&str] = &[
     "steps",
     "tokens_per_step",
+    "rules",
     "optimizer",
     "model.seq_len",
     "model.rope_theta",
     "model.document_mask",
     "model.end_of_text",
     "data.mixture",
-    "data.carries_quotas",
     "data.skip_steps",
     "spikes",
     "balance",
@@ -84,7 +84,9 @@ impl JobSpec {
 
     /// Without the keys that no longer exist.
     pub(crate) fn to_current_table(&self) -> Table {
-        Table::try_from(self).expect("a spec holds only values that TOML has")
+        let mut table = Table::try_from(self).expect("a spec holds only values that TOML has");
+        self.rules.write_keys(&mut table);
+        table
     }
 
     pub(crate) fn check_fork(&self) -> Result<(), JobError> {
@@ -144,7 +146,7 @@ impl Job {
             let mut table = spec.to_current_table();
             apply_override(&mut table, argument)
                 .map_err(|problem| JobError::Override { argument: argument.clone(), problem })?;
-            let changed: JobSpec = serde_path_to_error::deserialize(table).map_err(explain)?;
+            let changed = JobSpec::from_keys(table)?;
             // The others have had their effect, and some would have it twice, as skipped steps would.
             if spec.changes(&changed).is_empty() {
                 spec = changed;
@@ -183,7 +185,10 @@ impl Job {
         }
         let mut named = parse_table("", overrides)?;
         retired::refuse_in(&mut named)?;
-        let mut spec: JobSpec = serde_path_to_error::deserialize(table).map_err(explain)?;
+        let named_rules = Rules::take_from(&mut named)?;
+        let adopts_rules = !named_rules.has_number();
+        let mut spec = JobSpec::from_keys(table)?;
+        spec.rules = Rules::inherit(named_rules, &parent.rules);
         spec.settle_arithmetic_of_fork(&named);
         if let Some(change) = parent.changes(&spec).into_iter().find(|change| !change.suits_a_fork()) {
             return Err(refusal(change, &point).into());
@@ -229,16 +234,17 @@ impl Job {
         }
         spec.find_eval_sets(|key, path| open_data(key, path).map(|set| set.path().to_owned()))?;
         spec.eval.digests = spec.digests_of_sets_in(&made.unwrap_or(self).spec);
-        spec.settle_later_rules(made.map(|made| &made.spec).into_iter().chain([&parent]));
         let step = point.step;
         spec.fork = Some(point);
         if named.get("data").is_some_and(|it| it.get("skip_steps").is_some()) {
             spec.add_skips_to_those_of(&parent, step)?;
         }
-        spec.take_up_data(&parent, made.map(|made| &made.spec), step, [&old_data, &data])?;
-        // A fork that changes nothing has its parent's digests. Only one that makes small gradients count decides anew.
-        let earlier = made.or(parent.small_gradients_count().then_some(self));
-        Ok(Self { upload: self.upload.clone(), ..Self::bind_again(spec, &data, earlier)? })
+        let made_spec = made.map(|made| &made.spec);
+        spec.take_up_data(&parent, made_spec, step, [&old_data, &data], adopts_rules)?;
+        if adopts_rules {
+            spec.settle_rules_of_fork(&parent, made_spec);
+        }
+        Ok(Self { upload: self.upload.clone(), ..Self::bind_again(spec, &data, made)? })
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use trimtab_data::{DataConfig, Dataset, Packing, Phase, Position};
 
-use crate::{JobError, JobSpec};
+use crate::{JobError, JobSpec, Rule};
 
 impl JobSpec {
     /// Makes this spec's batches of `data` go on from `step` of its `parent`, which read `old_data`. A fork that
@@ -19,20 +19,23 @@ impl JobSpec {
         made: Option<&Self>,
         step: u64,
         [old_data, data]: [&Arc<Dataset>; 2],
+        adopts_rules: bool,
     ) -> Result<(), JobError> {
         let has_new_data = data.digest() != old_data.digest();
         let has_new_sequences = has_new_data || self.model.seq_len != parent.model.seq_len;
         let has_new_batch = self.tokens_per_step != parent.tokens_per_step;
         let has_new_mixture = self.data.mixture != parent.data.mixture;
         let has_new_skips = self.data.skip_steps != parent.data.skip_steps;
-        let has_new_rounding = self.data.carries_quotas != parent.data.carries_quotas;
+        let carries = |spec: &Self| spec.rules.get(Rule::CarriesQuotas);
+        let has_new_rounding = carries(self) != carries(parent);
         let has_new_phases = has_new_mixture || has_new_batch || has_new_rounding;
         if !(has_new_sequences || has_new_phases || has_new_skips) {
             return Ok(());
         }
-        let predates_carrying = parent.has_many_phases() && parent.data.carries_quotas.is_none();
-        let may_carry =
-            (has_new_phases || !predates_carrying) && made.is_none_or(|it| it.data.carries_quotas.is_some());
+        let predates_carrying = parent.has_many_phases() && carries(parent).is_none();
+        let may_carry = adopts_rules
+            && (has_new_phases || !predates_carrying)
+            && made.is_none_or(|it| carries(it).is_some());
         let rounds_alike = !(predates_carrying && may_carry || parent.has_many_phases() && has_new_rounding);
         if !has_new_sequences && rounds_alike && self.has_plain_batches() && parent.has_plain_batches() {
             let old_batch = has_new_batch.then(|| parent.batch_layout().sequences as u64);
@@ -67,9 +70,9 @@ impl JobSpec {
 
     fn settle_rounding(&mut self, may_carry: bool) {
         if may_carry && self.has_many_phases() {
-            self.data.carries_quotas.get_or_insert(true);
+            self.rules.adopt(Rule::CarriesQuotas);
         }
-        if self.data.carries_quotas != Some(true) {
+        if !self.follows(Rule::CarriesQuotas) {
             self.data.position.iter_mut().for_each(|position| position.remainders.clear());
         }
     }

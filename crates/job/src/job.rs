@@ -5,10 +5,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trimtab_data::{Batches, DataRoots, Dataset, Heldout, Packing};
+use trimtab_data::{Batches, DataConfig, DataRoots, Dataset, Heldout, Packing};
 use trimtab_model::torch::Probe;
 
-use crate::{BatchLayout, JobError, JobSpec, Upload};
+use crate::{BatchLayout, JobError, JobSpec, Rule, Upload};
 
 /// A job. One that arrives through serde has been checked like a job file.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,12 +32,11 @@ impl Job {
     }
 
     /// Like [`Job::bind`], for a spec that goes on with `earlier` if there is one. A job that was saved without
-    /// `numerics.tiny_gradients` does not get that key unless the spec sets it, and so keeps its fingerprint and its bits.
+    /// a [`Rule`] does not get it unless the spec names it, and so keeps its fingerprint and its bits.
     /// The folder of `[init]` is not judged anew, so the caller must refuse other initial weights than `earlier` has.
     pub fn bind_again(mut spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
         spec.settle_left_out(earlier.map(|job| &job.spec));
         spec.settle_arithmetic(earlier.map(|job| &job.spec), data.vocab());
-        let is_asked_for = spec.numerics.tiny_gradients == Some(true);
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));
         }
@@ -48,14 +47,7 @@ impl Job {
         spec.check_model_size(data.vocab())?;
         spec.own_model()?;
         spec.bind_init(data, earlier.map(|job| &job.spec))?;
-        if earlier.is_some_and(|it| it.spec.numerics.tiny_gradients.is_none()) && !is_asked_for {
-            spec.numerics.tiny_gradients = None;
-        } else if spec.expects_tiny_gradients() {
-            spec.numerics.tiny_gradients.get_or_insert(true);
-        }
-        if spec.fork.is_none() {
-            spec.settle_later_rules(earlier.map(|job| &job.spec));
-        }
+        spec.settle_rules(earlier.map(|job| &job.spec));
         spec.align_chunks(earlier.map(|job| &job.spec))?;
         if spec.fork.is_none() && earlier.and_then(|job| job.spec.probe()).is_none() {
             spec.accept_running_as_written();
@@ -118,24 +110,17 @@ impl Job {
                 jobs.extend(specs.map(|spec| Self { spec, ..job.clone() }));
             }
         }
-        for mut job in jobs.clone().into_iter().filter(|job| job.spec.data.carries_quotas.is_some()) {
-            job.spec.data.carries_quotas = None;
-            jobs.push(job);
-        }
         for mut job in jobs.clone().into_iter().filter(|job| job.spec.model.frozen_in_f32.is_some()) {
             job.spec.model.frozen_in_f32 = None;
             jobs.push(job);
         }
-        for mut job in
-            jobs.clone().into_iter().filter(|job| job.spec.balance.moves_whole_tokens == Some(true))
-        {
-            job.spec.balance.moves_whole_tokens = None;
-            jobs.push(job);
-        }
-        for job in jobs.clone().into_iter().filter(|job| job.spec.names_later_rules()) {
-            jobs.push(Self { spec: job.spec.without_later_rules(true), ..job });
-        }
-        jobs
+        let with_rules = |rules: crate::Rules| {
+            jobs.iter().map(move |job| Self {
+                spec: JobSpec { rules: rules.clone(), ..job.spec.clone() },
+                ..job.clone()
+            })
+        };
+        self.spec.rules.earlier_forms().into_iter().flat_map(with_rules).collect()
     }
 
     /// A spec that gives this job's fingerprint wherever it is bound, also where the job is not known.
@@ -146,11 +131,7 @@ impl Job {
         if spec.freezes_weights() && spec.init.is_some() {
             spec.model.frozen_in_f32.get_or_insert_default();
         }
-        spec.pin_rounding();
-        spec.pin_later_rules();
-        if spec.expects_tiny_gradients() {
-            spec.numerics.tiny_gradients.get_or_insert(false);
-        }
+        spec.pin_rules();
         spec
     }
 
@@ -237,7 +218,8 @@ impl JobSpec {
     pub(crate) fn batches(&self, data: Arc<Dataset>) -> Result<Batches, JobError> {
         let sizes = self.tokens_per_step.0.iter();
         let ramp = Vec::from_iter(sizes.map(|it| (it.from_step, (it.tokens / self.model.seq_len) as u64)));
-        Ok(Batches::planned(data, &self.data, self.seed, self.model.seq_len, &ramp)?)
+        let config = DataConfig { carries_quotas: self.follows(Rule::CarriesQuotas), ..self.data.clone() };
+        Ok(Batches::planned(data, &config, self.seed, self.model.seq_len, &ramp)?)
     }
 }
 

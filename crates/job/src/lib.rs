@@ -23,7 +23,6 @@ mod init_defaults;
 mod init_tokenizer;
 mod job;
 mod key_order;
-mod later_rules;
 mod limits;
 mod lost_folder;
 mod model;
@@ -34,6 +33,7 @@ pub mod placement;
 mod ramp;
 mod record;
 mod retired;
+mod rules;
 mod self_test;
 mod spec;
 mod spike;
@@ -50,6 +50,7 @@ pub use init::InitConfig;
 pub use job::Job;
 pub use ramp::TokensPerStep;
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepProgress, StepRecord};
+pub use rules::{Rule, Rules};
 pub use self_test::SelfTest;
 pub use spec::{
     ChecksConfig, EvalConfig, ExchangeConfig, JobSpec, NumericsConfig, ParallelismConfig, SaveConfig,

@@ -45,11 +45,11 @@ impl NumericsConfig {
     pub(crate) fn earlier_forms(&self) -> Vec<Self> {
         let mut forms = vec![self.clone(), self.without_cheaper_arithmetic()];
         forms.dedup();
-        forms.into_iter().flat_map(|form| [form.clone(), Self { tiny_gradients: None, ..form }]).collect()
+        forms
     }
 
     fn without_cheaper_arithmetic(&self) -> Self {
-        Self { factors: self.factors, tiny_gradients: self.tiny_gradients, ..Self::default() }
+        Self { factors: self.factors, ..Self::default() }
     }
 }
 
@@ -94,10 +94,10 @@ impl JobSpec {
     /// Muon magnifies the sampled head's noise, so a new job with it gets no cheaper arithmetic. This tells whether the
     /// `usual` keys are none anyway, or release 1e2aad9c has given them to `earlier`. That release wrote them as they are.
     fn has_had(&self, usual: &NumericsConfig, earlier: Option<&Self>) -> bool {
-        let mut filled = NumericsConfig { tiny_gradients: None, ..self.numerics.clone() };
+        let mut filled = self.numerics.clone();
         filled.fill_in(usual);
         let meant = filled.without_plain_values();
-        let had = earlier.map(|it| NumericsConfig { tiny_gradients: None, ..it.numerics.clone() });
+        let had = earlier.map(|it| it.numerics.clone());
         *usual == NumericsConfig::default()
             || had.is_some_and(|had| {
                 if meant == *usual { had == meant } else { had.without_plain_values() == meant }
@@ -157,8 +157,11 @@ impl JobSpec {
         // Binding gives a fork these keys as it gives them to a new job.
         let named = toml::Value::from(edited.to_current_table());
         changes.retain_mut(|change| {
-            let is_a_rule = change.old == Some(true.into()) && change.key != "numerics.tiny_gradients";
-            if change.new.is_none() && (is_a_rule || change.key == "model.end_of_text") {
+            if change.key == "rules" {
+                return self.is_asked_for_other_rules(edited);
+            }
+            if change.new.is_none() && (change.old == Some(true.into()) || change.key == "model.end_of_text")
+            {
                 change.new = change.key.split('.').try_fold(&named, |it, name| it.get(name)).cloned();
                 return change.new.is_some() && change.suits_a_fork();
             }
@@ -167,7 +170,6 @@ impl JobSpec {
         let mut wanted = edited.numerics.clone();
         wanted.fill_in(&NumericsConfig::plain());
         wanted.factors = Some(edited.factors());
-        wanted.tiny_gradients.get_or_insert(false);
         let table = |keys| toml::Table::try_from(keys).expect("the keys are TOML");
         let (wanted, cheaper) = (table(wanted), table(edited.numerics.without_plain_values()));
         let names_factors = changes.iter().any(|it| it.key == "numerics.factors");

@@ -11,7 +11,7 @@ use trimtab_model::weights::{OwnModel, OwnModelSizes};
 use trimtab_model::{EngineError, Gate, ModelConfig};
 use trimtab_numerics::RowPrecision;
 
-use crate::{JobError, JobSpec};
+use crate::{JobError, JobSpec, Rule};
 
 /// What a trial may offer within [`Probe::observed`], and its name once it is accepted.
 const OFFERS: [[&str; 2]; 3] = [
@@ -48,8 +48,8 @@ impl JobSpec {
             groups,
             top_groups,
             ranks_by_best,
-            leaves_full_groups: self.balance.leaves_full_groups == Some(true),
-            moves_whole_tokens: self.balance.moves_whole_tokens == Some(true),
+            leaves_full_groups: self.follows(Rule::LeavesFullGroups),
+            moves_whole_tokens: self.follows(Rule::MovesWholeTokens),
         })
     }
 
@@ -92,10 +92,10 @@ impl JobSpec {
         self.validate()
     }
 
-    /// Gives a new job with `numerics.tiny_gradients` the [`Probe::aligned_chunks`], if its trial has offered any. Saved
+    /// Gives a new job with [`Rule::TinyGradients`] the [`Probe::aligned_chunks`], if its trial has offered any. Saved
     /// state cannot be cut anew, so a fork keeps its parent's chunks, and a spec that goes on with `earlier` gets that job's.
     pub(crate) fn align_chunks(&mut self, earlier: Option<&Self>) -> Result<(), JobError> {
-        let is_new_and_tiny = self.fork.is_none() && self.numerics.tiny_gradients == Some(true);
+        let is_new_and_tiny = self.fork.is_none() && self.follows(Rule::TinyGradients);
         let Some(probe) = self.torch.as_mut().and_then(|torch| torch.probe.as_mut()) else { return Ok(()) };
         let is_wanted = |aligned: &Vec<_>| {
             earlier.and_then(Self::probe).map_or(is_new_and_tiny, |saved| saved.chunks == *aligned)

@@ -75,7 +75,7 @@ fn parse(value: &str) -> Value {
     value.parse().expect("the table holds TOML")
 }
 
-fn take(table: &mut Table, key: &str) -> Option<Value> {
+pub(crate) fn take(table: &mut Table, key: &str) -> Option<Value> {
     match key.split_once('.') {
         Some((section, rest)) => take(table.get_mut(section)?.as_table_mut()?, rest),
         None => table.remove(key),

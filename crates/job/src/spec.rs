@@ -12,7 +12,7 @@ use trimtab_model::{Family, LoraConfig, ModelConfig, OptimizerConfig};
 use trimtab_numerics::{IntegerFactors, Precision, RowPrecision};
 
 use crate::parse::apply_override;
-use crate::{ForkPoint, InitConfig, SweepConfig, TokensPerStep};
+use crate::{ForkPoint, InitConfig, Rules, SweepConfig, TokensPerStep};
 
 /// A job file. Make one with [`JobSpec::parse`], which also checks it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub struct JobSpec {
     /// Higher goes first. Never changes the result.
     #[serde(default)]
     pub priority: i32,
+    /// The changes of bits that it has got. Binding fills them in.
+    #[serde(default)]
+    pub rules: Rules,
     /// The model's sizes.
     #[serde(default)]
     pub model: ModelConfig,
@@ -113,6 +116,7 @@ impl JobSpec {
             hosts: None,
             min_hosts: None,
             priority: 0,
+            rules: self.rules.of_result(),
             save: SaveConfig::default(),
             eval: EvalConfig::default(),
             base: None,
@@ -123,30 +127,26 @@ impl JobSpec {
         };
         spec.balance.spill = true;
         spec.data.packing.take_if(|packing| *packing == Packing::Wrapped);
-        spec.data.carries_quotas.take_if(|is_set| !*is_set);
         (spec.data.truncated_share, spec.data.stop_tokens, spec.data.doubt) = (None, None, None);
         spec.model.family.take_if(|family| *family == Family::usual_for(self.model.gate));
         spec.model.frozen_in_f32.take_if(|weights| *weights == Default::default());
         spec.numerics = spec.numerics.without_plain_values();
-        spec.numerics.tiny_gradients.take_if(|is_set| !*is_set);
         let ParallelismConfig { microbatch_tokens, partition_tokens, .. } = self.parallelism;
         spec.parallelism = ParallelismConfig { microbatch_tokens, partition_tokens, ..Default::default() };
         spec.paths_mut().for_each(|(_, path)| path.clear());
         spec.model.code.iter_mut().for_each(PathBuf::clear);
-        spec.without_later_rules(false)
+        spec
     }
 
     /// The first protocol whose processes can read all its keys, unless those of protocol 14 can.
     pub fn protocol_needed(&self) -> Option<u32> {
-        let has_keys_of_protocol_16 = self.data.doubt.is_some() || self.balance.moves_whole_tokens.is_some();
-        has_keys_of_protocol_16.then_some(16).or(self.has_keys_of_protocol_15().then_some(15))
+        let of_keys = self.data.doubt.as_ref().map(|_| 16).or(self.has_keys_of_protocol_15().then_some(15));
+        of_keys.max(self.rules.protocol_needed().filter(|&protocol| protocol > 14))
     }
 
     fn has_keys_of_protocol_15(&self) -> bool {
-        self.data.carries_quotas.is_some()
-            || self.model.frozen_in_f32.is_some()
+        self.model.frozen_in_f32.is_some()
             || self.has_own_model_of_protocol_15()
-            || self.names_later_rules()
             || self
                 .data
                 .position
@@ -200,7 +200,7 @@ impl JobSpec {
 
     /// The spec as it is saved. [`JobSpec::parse_saved`] gives it back.
     pub fn to_toml(&self) -> String {
-        if self.retired.is_empty() {
+        if self.retired.is_empty() && !self.rules.has_keys() {
             return toml::to_string(self).expect("a checked spec holds only values that TOML has");
         }
         // They go back to their places, where the version that had them still finds them.
@@ -262,12 +262,6 @@ pub struct NumericsConfig {
     // `int7` makes those products about 1.7 times as fast. It is off because it raises a trained model's loss by over 1%, and
     // has not been through the study. Try it when training from scratch. See journal/decisions/arithmetic/forward-products-of-bytes.md.
     pub forward_factors: Option<IntegerFactors>,
-    /// Whether gradients far below the usual ones get finer integers. [`Job::bind`](crate::Job::bind) sets it for a new job
-    /// whose weights may be small. A job that was saved without it keeps its bits.
-    // Without it, Muon's second update of attention's queries was 20 to 60% off from weights of 0.002 or less. It is off
-    // for other jobs so that they keep their bits; its cost in time was not measured. Turn it on by hand for a fork of an
-    // older job with such weights. See journal/bugs/arithmetic/n265-gradients-below-the-floor.md.
-    pub tiny_gradients: Option<bool>,
     /// About how many words of each token the head's backward pass takes. With 0 it takes them all.
     pub head_samples: Option<usize>,
 }
@@ -357,8 +351,6 @@ pub struct EvalConfig {
     /// Binding fills in their digests.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub digests: BTreeMap<String, String>,
-    /// Whether rows travel in `bf16` if `exchange.precision` is `int8`, which shifts a trained model's loss by about 0.2%.
-    pub fine_rows: Option<bool>,
 }
 
 impl EvalConfig {
@@ -370,7 +362,7 @@ impl EvalConfig {
 
 impl Default for EvalConfig {
     fn default() -> Self {
-        Self { every: 100, tokens: 65_536, sets: BTreeMap::new(), digests: BTreeMap::new(), fine_rows: None }
+        Self { every: 100, tokens: 65_536, sets: BTreeMap::new(), digests: BTreeMap::new() }
     }
 }
 
@@ -382,8 +374,6 @@ pub struct SpikesConfig {
     // It keeps a bad batch out of the weights, with no rollback. It is off because it changes the result, and may skip a
     // few sound steps. Set it to 6 for long runs on data that nobody has read. See journal/decisions/step/loss-spikes.md.
     pub skip_above: Option<f64>,
-    /// Whether skipped updates are counted, so that AdamW leaves them out of its steps and a run of them has an exact limit.
-    pub counts_skips: Option<bool>,
 }
 
 impl SpikesConfig {

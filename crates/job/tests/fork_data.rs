@@ -4,7 +4,7 @@ use std::path::Path;
 
 use tempfile::TempDir;
 use trimtab_data::{Dataset, DatasetWriter, SpecialTokens, Token, write_synthetic};
-use trimtab_job::{ForkPoint, Job, JobError, JobSpec};
+use trimtab_job::{ForkPoint, Job, JobError, JobSpec, Rule};
 
 const VOCAB: usize = 4096;
 
@@ -185,7 +185,7 @@ fn many_short_phases_starve_no_source_and_a_saved_job_keeps_its_batches() {
     assert_eq!(count(&fork(&plain, 100, &[&mixture]), 101..=200, 0), 47);
 
     let mut saved = job.clone();
-    saved.spec.data.carries_quotas = None;
+    saved.spec.rules = Default::default();
     assert_eq!(count(&saved, 1..=200, 0), 0);
     assert_eq!(Job::bind_again(spec(&[&mixture]), &data, Some(&saved)).unwrap(), saved);
     assert_eq!(Job::bind(saved.spec_to_submit(), &data).unwrap().fingerprint(), saved.fingerprint());
@@ -201,10 +201,10 @@ fn the_report_of_an_old_fork_with_many_phases_has_no_later_key() {
     let data = folder.text("data", &[("a", 90_000), ("b", 90_000)]);
     let phases = Vec::from_iter((1..9).map(|it| format!("{{from_step={it}, weights={{a={it}, b=1}}}}")));
     let mut saved = Job::bind(spec(&[&format!("data.mixture=[{}]", phases.join(","))]), &data).unwrap();
-    saved.spec.data.carries_quotas.take().unwrap();
+    assert_eq!(std::mem::take(&mut saved.spec.rules).number(), Rule::CarriesQuotas as u64);
     let made = fork(&saved, 1, &[]);
     let report = made.spec.to_report();
-    assert!(!report.contains("carries_quotas"));
+    assert!(!report.contains("carries_quotas") && !report.contains("\nrules ="));
     let submitted =
         Job::bind_again(JobSpec::parse_resubmitted(&report, &[]).unwrap(), &data, Some(&made)).unwrap();
     assert_eq!(submitted.fingerprint(), made.fingerprint());
@@ -229,7 +229,7 @@ fn a_fork_of_an_earlier_release_is_found_by_its_request() {
     let request =
         ["optimizer.eps=1e-15", "model.seq_len=64", &format!("{phases}, {{from_step=90, weights={{b=1}}}}]")];
     let mut made = fork(&parent, 20, &request);
-    assert_eq!(made.spec.numerics.tiny_gradients.take(), Some(true));
+    assert_eq!(std::mem::take(&mut made.spec.rules).number(), Rule::TinyGradients as u64);
     assert_ne!(std::mem::replace(&mut made.spec.data.mixture[1].from_step, 90), 90);
     made.spec.data.position.as_mut().unwrap().sources.clear();
     assert_eq!(fork_again(&parent, 20, &request, Some(&made)).unwrap(), made);

@@ -1,7 +1,7 @@
 //! Job files as users write them, good and bad.
 
 use proptest::prelude::*;
-use trimtab_job::{Job, JobError, JobSpec};
+use trimtab_job::{Job, JobError, JobSpec, Rule};
 
 const LEAST: &str = "steps = 10\ndata.path = 'data'";
 const TIDE: &str = include_str!("../../../bench/tide.toml");
@@ -84,10 +84,10 @@ fn a_job_that_was_saved_without_finer_integers_is_not_taken_for_one_with_them() 
     let bound = |keys: &[&str]| Job::bind(parse(LEAST, keys).unwrap(), &data).unwrap();
     let (muon, small) = ("optimizer.kind=muon", "model.init_std=0.002");
     for usual in [&[muon][..], &[small], &[muon, "model.init_std=0.005"]] {
-        assert_eq!(bound(usual).spec.numerics.tiny_gradients, None, "{usual:?}");
+        assert_eq!(bound(usual).spec.rules, Default::default(), "{usual:?}");
     }
     let mut saved = bound(&[muon, small]);
-    assert_eq!(saved.spec.numerics.tiny_gradients.take(), Some(true));
+    assert_eq!(std::mem::take(&mut saved.spec.rules).number(), Rule::TinyGradients as u64);
     assert_eq!(serde_json::from_str::<Job>(&serde_json::to_string(&saved).unwrap()).unwrap(), saved);
     assert_ne!(bound(&[muon, small]).fingerprint(), saved.fingerprint());
     assert_eq!(bound(&[muon, small, "numerics.tiny_gradients=false"]).fingerprint(), saved.fingerprint());
@@ -170,10 +170,7 @@ fn with_muon_only_a_saved_job_has_cheaper_arithmetic_that_it_does_not_name() {
     for key in ["head_samples=64", "head_samples=0", "backward_factors=int16", "forward_factors=int7"] {
         let key = &format!("numerics.{key}");
         let (new, mut old) = (bound(&[muon, key]), bound(&[muon, key]));
-        old.spec.numerics = trimtab_job::NumericsConfig {
-            tiny_gradients: new.spec.numerics.tiny_gradients,
-            ..bound(&[key]).spec.numerics
-        };
+        old.spec.numerics = bound(&[key]).spec.numerics;
         assert!(new.as_earlier_versions_bound_it(None).contains(&old), "{key}");
     }
 }
@@ -184,7 +181,7 @@ fn a_saved_job_and_its_forks_go_on_without_finer_integers() {
     let data = trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap();
     let file = parse(LEAST, &["optimizer.kind=muon", "model.init_std=0.002"]).unwrap();
     let mut saved = Job::bind(file.clone(), &data).unwrap();
-    saved.spec.numerics.tiny_gradients = None;
+    saved.spec.rules = Default::default();
     assert_eq!(Job::bind_again(file, &data, Some(&saved)).unwrap(), saved);
     assert_eq!(Job::bind_again(saved.spec_to_submit(), &data, Some(&saved)).unwrap(), saved);
     assert_eq!(Job::bind(saved.spec_to_submit(), &data).unwrap().fingerprint(), saved.fingerprint());
@@ -192,7 +189,7 @@ fn a_saved_job_and_its_forks_go_on_without_finer_integers() {
     let key_of_fork = |parent: &Job, change: &str| {
         let point = trimtab_job::ForkPoint { job: "parent".into(), step: 1 };
         let open = |path: &std::path::Path| trimtab_data::Dataset::open(path).map_err(JobError::from);
-        parent.fork(point, &[change.into()], open).unwrap().spec.numerics.tiny_gradients
+        parent.fork(point, &[change.into()], open).unwrap().spec.follows(Rule::TinyGradients).then_some(true)
     };
     assert_eq!(key_of_fork(&saved, "steps=20"), None);
     assert_eq!(key_of_fork(&saved, "numerics.tiny_gradients=true"), Some(true));
@@ -425,8 +422,8 @@ fn an_own_model_that_began_without_finer_integers_goes_on_from_its_unchanged_job
     sent.torch.as_mut().unwrap().probe.as_mut().unwrap().observed = Some(offer.into());
     let mut old = Job::bind(sent.clone(), &data).unwrap();
     assert_eq!(
-        (old.spec.numerics.tiny_gradients.take(), old.spec.probe().unwrap().chunks.len()),
-        (Some(true), 2)
+        (std::mem::take(&mut old.spec.rules).number(), old.spec.probe().unwrap().chunks.len()),
+        (Rule::TinyGradients as u64, 2)
     );
     old.spec.torch.clone_from(&sent.torch);
     assert_eq!(Job::bind_again(sent, &data, Some(&old)).unwrap(), old);
@@ -465,7 +462,9 @@ fn only_a_new_job_gets_the_later_rules_that_matter_to_it() {
     let fork = |job: &Job, change: &str| {
         job.fork(trimtab_job::ForkPoint { job: "parent".into(), step: 1 }, &[change.into()], open).unwrap()
     };
-    let rules = |job: &Job| [job.spec.spikes.counts_skips, job.spec.balance.leaves_full_groups];
+    let rules = |job: &Job| {
+        [Rule::CountsSkips, Rule::LeavesFullGroups].map(|it| job.spec.follows(it).then_some(true))
+    };
     let parse = |keys| JobSpec::parse(&format!("steps = 10\ndata.path = 'data'\n{keys}"), &[]).unwrap();
     let plain = Job::bind(parse(""), &data).unwrap();
     assert_eq!(
@@ -478,8 +477,8 @@ fn only_a_new_job_gets_the_later_rules_that_matter_to_it() {
     );
     let new = Job::bind(sent.clone(), &data).unwrap();
     let mut old = new.clone();
-    (old.spec.spikes.counts_skips, old.spec.balance.leaves_full_groups) = (None, None);
-    assert_eq!(old.spec.balance.moves_whole_tokens.take(), Some(true));
+    assert!(old.spec.follows(Rule::MovesWholeTokens));
+    old.spec.rules = Default::default();
     assert!(new.spec.protocol_needed().is_some() && new.fingerprint() != old.fingerprint());
     assert!(new.as_earlier_versions_bound_it(None).contains(&old));
     for (job, rule) in [(new, Some(true)), (old, None)] {

@@ -11,9 +11,8 @@ pub fn encode_job(job: &Job) -> Bytes {
 /// A replay reads no data, routes nothing and evaluates nothing. So it goes without those keys for them that a host of protocol 14 cannot read.
 pub fn job_to_replay(job: &Job) -> Job {
     let mut job = job.clone();
-    job.spec.data.carries_quotas = None;
-    job.spec.balance.moves_whole_tokens = None;
-    (job.spec.balance.leaves_full_groups, job.spec.eval.fine_rows) = (None, None);
+    job.spec.rules = job.spec.rules.of_replay();
+    job.spec.data.doubt = None;
     if let Some(position) = &mut job.spec.data.position {
         (position.left_sources, position.remainders) = Default::default();
     }

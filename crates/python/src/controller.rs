@@ -77,7 +77,12 @@ impl Controller {
         seed: u64,
         layer: usize,
     ) -> PyResult<Self> {
-        let config: BalanceConfig = toml::from_str(balance).map_err(value_error)?;
+        let mut keys: toml::Table = balance.parse().map_err(value_error)?;
+        // A router in a user's own loop is no job, so it names the rules that it goes without.
+        let mut follows = |rule| keys.remove(rule).map_or(Ok(true), |it| it.try_into()).map_err(value_error);
+        let (leaves_full_groups, moves_whole_tokens) =
+            (follows("leaves_full_groups")?, follows("moves_whole_tokens")?);
+        let config: BalanceConfig = keys.try_into().map_err(value_error)?;
         config.validate().map_err(value_error)?;
         if !(1..=experts).contains(&top_k) {
             return Err(value_error(format!("top_k is {top_k}; it must be from 1 to the {experts} experts")));
@@ -86,8 +91,8 @@ impl Controller {
             groups,
             top_groups,
             ranks_by_best: false,
-            leaves_full_groups: config.leaves_full_groups != Some(false),
-            moves_whole_tokens: config.moves_whole_tokens != Some(false),
+            leaves_full_groups,
+            moves_whole_tokens,
         });
         if group_limit.is_some_and(|limit| !limit.suits(experts, top_k)) {
             return Err(value_error("groups must have 2 or more experts each, and top_groups top_k in all"));

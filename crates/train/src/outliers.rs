@@ -5,7 +5,7 @@
 //! - Skipped steps count among them, so a lasting change stops the updates for half a window at most.
 
 use serde::{Deserialize, Serialize};
-use trimtab_job::JobSpec;
+use trimtab_job::{JobSpec, Rule};
 
 const WINDOW_STEPS: usize = 64;
 /// With fewer steps to compare with, nothing is skipped.
@@ -15,7 +15,7 @@ const DEVIATION_OVER_MEDIAN: f64 = 1.4826;
 /// The deviations of the loss and of the norm count as at least these parts of their medians.
 const DEVIATION_SHARES_MIN: [f64; 2] = [0.01, 0.25];
 
-/// A job's skipped updates, if it has `spikes.counts_skips`.
+/// A job's skipped updates, if it follows [`Rule::CountsSkips`].
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Skips {
     total: u64,
@@ -67,7 +67,7 @@ pub(crate) fn skips_update(spec: &JobSpec, step: u64, figures: [f64; 2], saved: 
         window.push(figures.map(|figure| figure as f32));
     }
     let newest = &window[window.len().saturating_sub(WINDOW_STEPS)..];
-    let skips = match is_skipped && spec.spikes.counts_skips == Some(true) {
+    let skips = match is_skipped && spec.follows(Rule::CountsSkips) {
         true => Skips { total: total + 1, in_a_row: in_a_row + 1 },
         false => Skips { total, in_a_row: 0 },
     };

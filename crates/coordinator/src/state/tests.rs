@@ -339,7 +339,8 @@ async fn a_standstill_of_the_server_explains_only_the_next_loss() {
 fn a_host_of_the_earlier_release_gets_no_job_that_it_cannot_read_but_can_replay_its_log() {
     use trimtab_protocol::replay::{decode_job, encode_job};
     let state = &mut pool();
-    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.data.carries_quotas = Some(true);
+    Arc::make_mut(&mut state.job(&job()).record.submission.job).spec.rules =
+        serde_json::from_value((trimtab_job::Rule::CarriesQuotas as u64).into()).unwrap();
     state.handle(Event::Tick);
     let JobEntry { record, live } = &state.jobs[&job()];
     assert!(live.grant.is_empty() && live.unsuitable[&host("a")].1.contains("upgrade"));

@@ -49,8 +49,6 @@ pub(super) fn admit(
         if !known_id.is_some_and(|id| leader.has_steps_without_a_job(&id)) {
             spec = spec.refuse_fork()?;
         }
-        // A fork's job file is one that was bound already.
-        spec.numerics.tiny_gradients.get_or_insert(false);
     }
     let code = code.map(Code::try_from).transpose().map_err(ApiError::invalid)?;
     spec.attach(code.as_ref(), probe).map_err(ApiError::invalid)?;

@@ -1,0 +1,89 @@
+//! A job's rules: the number that new jobs store, and the keys that release 79db17ff stored.
+
+use trimtab_data::Dataset;
+use trimtab_job::{ForkPoint, Job, JobError, JobSpec, Rule};
+
+/// Four rules matter to it.
+const FILE: &str = "steps = 10\ndata.path = 'data'\nspikes.skip_above = 6\noptimizer.kind = 'muon'
+model = { family = 'glm4_moe', expert_groups = 4, top_groups = 1, top_k = 2, init_std = 0.002 }";
+const KEYS: [(&str, Rule); 3] = [
+    ("numerics.tiny_gradients", Rule::TinyGradients),
+    ("spikes.counts_skips", Rule::CountsSkips),
+    ("balance.leaves_full_groups", Rule::LeavesFullGroups),
+];
+
+fn data(folder: &tempfile::TempDir) -> Dataset {
+    trimtab_data::write_synthetic(folder.path(), 300, &[("prose", 100_000)]).unwrap()
+}
+
+fn file(keys: &str) -> JobSpec {
+    JobSpec::parse(&format!("{FILE}\n{keys}"), &[]).unwrap()
+}
+
+fn fork(job: &Job, change: &str) -> Job {
+    let open = |path: &std::path::Path| Dataset::open(path).map_err(JobError::from);
+    job.fork(ForkPoint { job: "parent".into(), step: 1 }, &[change.into()], open).unwrap()
+}
+
+#[test]
+fn a_new_job_stores_one_number_which_earlier_hosts_are_not_given() {
+    let folder = tempfile::tempdir().unwrap();
+    let job = Job::bind(file(""), &data(&folder)).unwrap();
+    let stored = job.spec.to_toml();
+    assert!(stored.contains("\nrules = 45\n"), "{stored}");
+    assert!(KEYS.iter().all(|(key, _)| !stored.contains(key.split_once('.').unwrap().1)));
+    assert_eq!(job.spec.protocol_needed(), Some(16));
+    assert_eq!(fork(&job, "steps=20").spec.rules, job.spec.rules);
+}
+
+#[test]
+fn a_job_of_79db17ff_keeps_any_mix_of_its_keys() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = data(&folder);
+    let mut fingerprints = std::collections::HashSet::new();
+    for declined in 0..1 << KEYS.len() {
+        let is_on = |at: usize| declined >> at & 1 == 0;
+        let lines = |all: bool| {
+            let named = KEYS.iter().enumerate().filter(|(at, _)| all || !is_on(*at));
+            String::from_iter(named.map(|(at, (key, _))| format!("{key} = {}\n", is_on(at))))
+        };
+        let saved = Job::bind(file(&format!("{}rules = 0", lines(true))), &data).unwrap();
+        let number: u64 = KEYS.iter().enumerate().filter(|it| is_on(it.0)).map(|(_, it)| it.1 as u64).sum();
+        assert_eq!((saved.spec.rules.number(), saved.spec.protocol_needed()), (number, Some(15)));
+        assert!(!saved.spec.to_toml().contains("\nrules ="));
+        assert!(fingerprints.insert(saved.fingerprint()));
+
+        for sent in [file(&lines(false)), saved.spec_to_submit(), file(&format!("rules = {number}"))] {
+            assert_eq!(Job::bind_again(sent, &data, Some(&saved)).unwrap(), saved);
+        }
+        for sent in
+            [file(&format!("rules = {number}")), JobSpec::parse(&saved.spec.to_report(), &[]).unwrap()]
+        {
+            assert_eq!(Job::bind(sent, &data).unwrap().fingerprint(), saved.fingerprint());
+        }
+        assert_eq!(fork(&saved, "steps=20").spec.rules, saved.spec.rules);
+        assert_eq!(fork(&saved, "rules=45").spec.rules.number(), 45);
+    }
+}
+
+#[test]
+fn a_fork_that_names_its_rules_gets_no_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = data(&folder);
+    let [new, old] = ["", "rules = 0"].map(|keys| Job::bind(file(keys), &data).unwrap());
+    assert_eq!(fork(&new, "rules=0").spec.rules, old.spec.rules);
+    let settings = new.spec.settings_for_a_fork(&old.spec);
+    assert_eq!(Vec::from_iter(settings.iter().map(ToString::to_string)), ["`rules` was 45 and is now 0"]);
+}
+
+#[test]
+fn the_rules_of_a_later_release_are_refused() {
+    let text = format!("{FILE}\nrules = {}", 1u64 << 40);
+    for refusal in [JobSpec::parse(&text, &[]), JobSpec::parse_saved(&text)] {
+        assert!(refusal.unwrap_err().to_string().contains("only a later release knows"));
+    }
+    for keys in ["rules = -1", "rules = 'new'", "spikes.counts_skips = 1"] {
+        let refusal = JobSpec::parse(&format!("{FILE}\n{keys}"), &[]).unwrap_err().to_string();
+        assert!(refusal.starts_with(&format!("`{}` must", keys.split_once(' ').unwrap().0)), "{refusal}");
+    }
+}
