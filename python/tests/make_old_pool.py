@@ -67,6 +67,44 @@ SHAPES = SPLIT_BOUNDS | {
     "spot": NATIVE + "hosts = 7\nseed = 3\nsteps = 7",
     "adapters": 'init.path = "{home}/data/base"\nmodel.seq_len = 16\nlora.rank = 2\nhosts = 2\nsteps = 100000',
 }
+# With 79db17ff, each rule had a key. All of them change the bits of these jobs, which are paused after `RULES_STEP`.
+RULES_STEP = 60
+PHASES = ", ".join(f"{{ from_step = {it}, weights = {{ a = 1, b = {30 + it} }} }}" for it in range(1, 13))
+ENDLESS = """
+steps = 100000
+tokens_per_step = 256
+optimizer = { schedule = "constant", eps = 1e-15, lr = 0.03, warmup_steps = 1 }
+balance.capacity_factor = 1.0
+eval.tokens = 64
+eval.every = 3
+hosts = 2
+"""
+GROUPS = f"""
+model = {{ family = "glm4_moe", hidden = 8, heads = 1, layers = 2, seq_len = 16, experts = 8, expert_width = 4, expert_groups = 4, top_groups = 1, top_k = 2, init_std = 0.0001 }}
+spikes.skip_above = 1
+data.mixture = [{PHASES}]
+{PIPELINE}"""
+TUNED = 'init.path = "{home}/data/base"\nmodel.seq_len = 16\nlora.rank = 2\n'
+TABLE = 'model = { code = "table", seq_len = 16, args = { table = { b = 2, a = 1 } } }\n'
+TABLE_CODE = """
+plain = model
+
+
+def model(vocab, table):
+    return plain(vocab, layers=1, hidden=8, width=8, experts=4, kernel=next(iter(table.values())))
+"""
+RULE_JOBS = {
+    "rules": GROUPS,
+    "no-tiny": GROUPS + "numerics.tiny_gradients = false",
+    "no-quotas": GROUPS + "data.carries_quotas = false",
+    "no-skips": GROUPS + "spikes.counts_skips = false",
+    "no-groups": GROUPS + "balance.leaves_full_groups = false",
+    "tuned": TUNED,
+    "tuned-coarsely": TUNED + 'eval.fine_rows = false\nmodel.frozen_in_f32 = "none"',
+    "torch-written": TABLE,
+    "torch-sorted": TABLE
+    + "torch = { key_order = [], allow_weaker_guard = true }\nnumerics.tiny_gradients = false",
+}
 SWEEP = ["--vary=optimizer.lr=0.01,0.003", "--set=name=rates", "--set=steps=6"]
 
 
@@ -169,12 +207,44 @@ def prepare_data(program, home):
     text = home / "words.txt"
     text.write_text(" ".join(draw.choices(words, [1 / (rank + 1) for rank in range(400)], k=10000)))
     subprocess.run([program, "data", "prepare", home / "data", f"--source=text={text}"], check=True)
+    (other := home / "upper.txt").write_text(text.read_text().upper())
+    sources = [f"--source=a={other}", f"--source=b={text}"]
+    subprocess.run([program, "data", "prepare", home / "data/two", *sources], check=True)
 
 
 def write_job(job, folder, home):
     shape = (SHAPES | {"logged": LOGGED})[job].replace("{home}", str(home))
     (folder / "job.toml").write_text(f'name = "{job}"\ndata.path = "{home}/data"{JOB}{shape}')
     return folder / "job.toml"
+
+
+def write_rule_job(job, folder, home):
+    shutil.copytree(folder / "data/table", folder / "table", dirs_exist_ok=True)
+    shape = RULE_JOBS[job].replace("{home}", str(home))
+    (folder / "job.toml").write_text(f'name = "{job}"\ndata.path = "{home}/data/two"{ENDLESS}{shape}')
+    return folder / "job.toml"
+
+
+def fill_with_rule_jobs(pool):
+    """Returns the step at which each is paused."""
+    shutil.copytree(pool.folder / "code", pool.folder / "data/table")
+    with open(pool.folder / "data/table/model.py", "a") as code:
+        code.write(TABLE_CODE)
+    for job, shape in RULE_JOBS.items():
+        pool("submit", write_rule_job(job, pool.folder, pool.folder), f"--id={job}", "--no-wait")
+        pool.stop_after(job, RULES_STEP if GROUPS in shape else 3)
+        pool("archive", job)
+    return {job: pool("status", job)[0]["saved_step"] for job in RULE_JOBS}
+
+
+def go_on_with_rule_job(pool, job, step):
+    """Returns the results of a fork at `step` and of the job itself, until some steps later."""
+    last = step + 3 * FURTHER_STEPS
+    pool("fork", job, f"--id={job}-fork", f"--set=steps={last}", "--set=optimizer.lr=0.02")
+    pool("resume", job)
+    pool.stop_after(job, last)
+    records = [it for name in (job, f"{job}-fork") for it in pool("steps", name)[:last]]
+    return [[it.get("digest"), it.get("heldout_loss")] for it in records]
 
 
 def fill(pool):
@@ -200,6 +270,7 @@ def fill(pool):
     pool("user", "revoke", "revoked")
     states = {job["id"]: job["state"] for job in pool("queue")}
     logs = {job: pool("logs", job) for job in states}
+    rule_steps = fill_with_rule_jobs(pool)
     pool(
         "submit",
         write_job("logged", pool.folder, pool.folder),
@@ -212,6 +283,7 @@ def fill(pool):
         "views": views,
         "states": states,
         "logs": logs,
+        "rule steps": rule_steps,
         "tokens": tokens,
         "users": pool("user", "list"),
     }
@@ -250,6 +322,8 @@ def make(release, program):
     )
     with pool:
         answers |= {"later digests": go_on(pool, answers["views"]), "torch platform": torch_platform()}
+        steps = answers["rule steps"].items()
+        answers["rule results"] = {job: go_on_with_rule_job(pool, job, step) for job, step in steps}
     (stored / "answers.json").write_text(json.dumps(answers))
     # The processes' own logs are no part of what a pool has stored.
     shutil.rmtree(stored / "cluster/logs")

@@ -16,24 +16,27 @@ from make_old_pool import (
     HERE,
     KEPT_STEP,
     RAMP,
+    RULE_JOBS,
     SPLIT_BOUNDS,
     SWEEP,
     Pool,
+    go_on_with_rule_job,
     home_of,
     torch_platform,
     write_job,
+    write_rule_job,
 )
 
 from trimtab._program import find_program
 
 # A job of other arithmetic never resumes, and goes on as a fork.
-HAS_TODAYS_ARITHMETIC = {"4fcd48e": False, "14289529": True, "1e2aad9c": True}
+HAS_TODAYS_ARITHMETIC = {"4fcd48e": False, "14289529": True, "1e2aad9c": True, "79db17ff": True}
 # These go on only with `torch.allow_weaker_guard`.
 NEEDS_CONSENT = {("4fcd48e", "torch")}
 # What CHANGELOG.md asks of the first start.
-UPGRADE_FLAGS = {"4fcd48e": [], "14289529": [], "1e2aad9c": []}
+UPGRADE_FLAGS = {"4fcd48e": [], "14289529": [], "1e2aad9c": [], "79db17ff": []}
 # One of its three spot hosts does not come back.
-POOL_FLAGS = {"1e2aad9c": ["--spot=2"]}
+POOL_FLAGS = {"1e2aad9c": ["--spot=2"], "79db17ff": ["--spot=2"]}
 
 each_release = pytest.mark.parametrize("release", HAS_TODAYS_ARITHMETIC)
 
@@ -106,7 +109,8 @@ def assert_is_whole(pool, release, answers):
     for job, state in answers["states"].items():
         assert_reads_as_before(pool, release, answers, job)
         assert pool("status", job)[0]["state"] == state
-    assert [job["id"] for job in pool("queue")] == [*answers["states"], *answers.keys() & {"logged"}]
+    listed = [*answers["states"], *answers.get("rule steps", ()), *answers.keys() & {"logged"}]
+    assert [job["id"] for job in pool("queue")] == listed
     assert_includes(pool("user", "list"), answers["users"])
     assert [status_for(pool, answers["tokens"][user]) for user in ("kept", "revoked")] == [200, 401]
     stable = [host for host in pool("hosts") if not host["spot"]]
@@ -162,8 +166,31 @@ def test_it_opens_whole_and_its_jobs_go_on(release, tmp_path):
         assert_includes(pool.view("again"), answers["views"]["archived"])
 
 
-def test_its_adapters_and_its_sweep_go_on_and_their_job_files_change_nothing(tmp_path):
-    release = "1e2aad9c"
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_jobs_that_had_a_key_for_each_rule_go_on_from_their_job_files(is_restored, tmp_path):
+    release = "79db17ff"
+    pool, answers = unpack(release, tmp_path)
+    results = answers["rule results"]
+    common = min(
+        answers["rule steps"][job] for job in ("rules", "no-tiny", "no-quotas", "no-skips", "no-groups")
+    )
+    assert len({it[common - 1][0] for job, it in results.items() if job.startswith(("rules", "no-"))}) == 5
+    if is_restored:
+        shutil.rmtree(tmp_path / "cluster")
+    else:
+        lose_the_store(tmp_path)
+    with pool:
+        for job in RULE_JOBS:
+            if is_restored:
+                pool("restore", job)
+            else:
+                pool("submit", write_rule_job(job, tmp_path, home_of(release)), f"--id={job}", "--no-wait")
+            if has_the_old_bits(release, answers, job):
+                assert go_on_with_rule_job(pool, job, answers["rule steps"][job]) == results[job], job
+
+
+@pytest.mark.parametrize("release", ["1e2aad9c", "79db17ff"])
+def test_its_adapters_and_its_sweep_go_on_and_their_job_files_change_nothing(release, tmp_path):
     pool, answers = unpack(release, tmp_path)
     lose_the_store(tmp_path)
     with pool:
@@ -172,7 +199,7 @@ def test_its_adapters_and_its_sweep_go_on_and_their_job_files_change_nothing(tmp
         for job in "adapters", "spot", *SPLIT_BOUNDS:
             pool("submit", write_job(job, tmp_path, home_of(release)), f"--id={job}", "--no-wait")
         assert_includes(pool("sweep", "show", "rates"), answers["sweep"])
-        states = {job["id"]: job["state"] for job in pool("queue") if job["id"] != "logged"}
+        states = {job["id"]: job["state"] for job in pool("queue") if job["id"] not in ("logged", *RULE_JOBS)}
         assert states == answers["states"]
         assert_resumes(pool, release, answers, "adapters")
 
