@@ -106,6 +106,7 @@
 | [PR3](pr3-verify-and-the-submission.md) | `verify` never read a job's submission. |
 | [NT2](nt2-earlier-hosts-report-no-bytes.md) | During a rolling upgrade, an ample notice discarded unsaved steps. |
 | [NT3](nt3-an-older-step-went-first.md) | One job's older step was handed over before another's only stable copy. |
+| [ST1](st1-many-notices-at-once.md) | 64 notices at once overflowed the leader's queues, and discarded finished steps. |
 | [LG1](lg1-forks-in-a-hand-over.md) | A hand-over sent the state of forks once for each, and lost most of them. |
 | [LG4](lg4-whole-forms-in-a-hand-over.md) | A hand-over sent a paused job's step twice, and lost another job. |
 | [LG5](lg5-a-notice-during-a-drain.md) | A drain before a notice lost a job that the notice alone saved. |

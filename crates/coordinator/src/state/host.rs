@@ -87,7 +87,7 @@ pub(crate) struct Session {
     pub gone: CancellationToken,
     /// The generation that it was last told to start, and where that generation's reports go.
     pub generation: Option<(GenerationId, mpsc::Sender<(HostId, Report)>)>,
-    pub orders: mpsc::Sender<protocol::roster::ToHost>,
+    pub orders: mpsc::UnboundedSender<protocol::roster::ToHost>,
     pub notice: Option<Notice>,
     /// What it was working on when it connected, until that is stopped or adopted.
     pub running: Option<Running>,
@@ -101,11 +101,9 @@ impl Session {
         Some(self.protocol) >= job.spec.protocol_needed()
     }
 
-    /// Sends an order, or ends the session if the queue is full. An order is never silently lost.
+    /// The state cannot wait for room, so the queue is bounded by time: the session ends if its host stops reading.
     pub fn tell(&self, order: protocol::Order) {
-        if self.orders.try_send(order.into()).is_err() {
-            self.gone.cancel();
-        }
+        let _ = self.orders.send(order.into());
     }
 
     /// The inbox has room for all that a generation's hosts can say. It is closed once the generation ends.

@@ -32,7 +32,7 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
         heartbeat_timeout: HostInfo::DEFAULT_HEARTBEAT_TIMEOUT,
         python: Default::default(),
     };
-    let (gone, orders) = (CancellationToken::new(), mpsc::channel(1).0);
+    let (gone, orders) = (CancellationToken::new(), mpsc::unbounded_channel().0);
     let session = Session {
         number,
         info,

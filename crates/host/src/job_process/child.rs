@@ -4,6 +4,7 @@
 //! is a datagram socket. The host sends mesh calls over that, and the child only its last words, if it runs out of
 //! memory. The pool's secret is among the settings, so it shows in no list of processes.
 
+use std::future::{poll_fn, ready};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net;
@@ -11,6 +12,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::{Command, ExitStatus};
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,7 +21,7 @@ use rustix::process::{Signal, getpid, kill_process};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::{UnixDatagram, UnixStream};
-use tokio::sync::mpsc;
+use tokio::sync::mpsc::error::SendError;
 use tokio::time::timeout;
 use trimtab_checkpoint::files::LocalDisk;
 use trimtab_net::{Connection, Endpoint, Receiver, Sender, Tcp};
@@ -94,10 +96,10 @@ async fn start_and_relay(
     let settings =
         Settings { info, memory_limit_bytes, compute_nice, folder, capacity_bytes, secret, encrypt, python };
     let (mut sender, receiver) = halves(stream);
-    let Channels { inbox, mut calls, outbox } = channels;
+    let Channels { mut inbox, mut calls, outbox } = channels;
     let pass_orders = async {
         if sender.send(&settings, Bytes::new()).await.is_ok() {
-            send_all(inbox, sender).await;
+            send_all(|context| inbox.poll_recv(context), sender).await;
         }
     };
     let pass_calls = async {
@@ -108,7 +110,7 @@ async fn start_and_relay(
     };
     tokio::select! {
         biased;
-        () = receive_all(receiver, outbox) => {}
+        () = receive_all(receiver, |message| outbox.send(message)) => {}
         () = pass_orders => {}
         () = pass_calls => {}
         _ = child.wait() => {}
@@ -152,7 +154,7 @@ async fn work_for_parent(prepare: fn(&Settings) -> Machine) -> io::Result<()> {
     let disk = Arc::new(disk.with_release(machine.release_thread_memory));
     let config = JobConfig { info, endpoint: endpoint.clone(), disk, machine, python };
 
-    let (HostEnds { orders, calls, messages }, channels) = channels();
+    let (HostEnds { orders, calls, mut messages }, channels) = channels();
     let take_calls = async {
         loop {
             let _ = calls.send(mesh_calls::receive(&datagrams, &endpoint).await?).await;
@@ -160,10 +162,10 @@ async fn work_for_parent(prepare: fn(&Settings) -> Machine) -> io::Result<()> {
     };
     tokio::select! {
         biased;
-        () = receive_all(receiver, orders) => Ok(()),
+        () = receive_all(receiver, |order| ready(orders.send(order))) => Ok(()),
         failure = take_calls => failure,
         () = work::serve(config, channels) => Ok(()),
-        () = send_all(messages, sender) => Ok(()),
+        () = send_all(|context| messages.poll_recv(context), sender) => Ok(()),
     }
 }
 
@@ -183,14 +185,20 @@ fn halves(stream: UnixStream) -> (Sender, Receiver) {
     (sender, receiver)
 }
 
-async fn send_all<T: Serialize + Sync>(mut queue: mpsc::Receiver<T>, mut sender: Sender) {
-    while let Some(message) = queue.recv().await
+async fn send_all<T: Serialize + Sync>(
+    mut next: impl FnMut(&mut Context<'_>) -> Poll<Option<T>>,
+    mut sender: Sender,
+) {
+    while let Some(message) = poll_fn(&mut next).await
         && sender.send(&message, Bytes::new()).await.is_ok()
     {}
 }
 
-async fn receive_all<T: DeserializeOwned>(mut receiver: Receiver, queue: mpsc::Sender<T>) {
+async fn receive_all<T: DeserializeOwned, Sent: Future<Output = Result<(), SendError<T>>>>(
+    mut receiver: Receiver,
+    queue: impl Fn(T) -> Sent,
+) {
     while let Ok((message, _)) = receiver.receive(MESSAGE_BYTES_MAX).await
-        && queue.send(message).await.is_ok()
+        && queue(message).await.is_ok()
     {}
 }

@@ -75,20 +75,20 @@ pub(crate) struct MeshCall {
 
 /// The job's ends of its channels to the host.
 struct Channels {
-    inbox: mpsc::Receiver<ToJob>,
+    inbox: mpsc::UnboundedReceiver<ToJob>,
     calls: mpsc::Receiver<MeshCall>,
     outbox: mpsc::Sender<FromJob>,
 }
 
 /// The host's ends of the same channels.
 struct HostEnds {
-    orders: mpsc::Sender<ToJob>,
+    orders: mpsc::UnboundedSender<ToJob>,
     calls: mpsc::Sender<MeshCall>,
     messages: mpsc::Receiver<FromJob>,
 }
 
 fn channels() -> (HostEnds, Channels) {
-    let (orders, inbox) = mpsc::channel(OUTBOX_MESSAGES);
+    let (orders, inbox) = mpsc::unbounded_channel();
     let (calls, incoming_calls) = mpsc::channel(OUTBOX_MESSAGES);
     let (outbox, messages) = mpsc::channel(OUTBOX_MESSAGES);
     (HostEnds { orders, calls, messages }, Channels { inbox, calls: incoming_calls, outbox })
@@ -159,9 +159,9 @@ pub(crate) struct JobProcess {
 }
 
 impl JobProcess {
-    /// Says whether the message was queued. A process that lets its queue fill is not listening.
-    pub fn send(&self, message: ToJob) -> bool {
-        self.ends.orders.try_send(message).is_ok()
+    /// The queue is bounded by time: a process that takes no messages sends no heartbeats either, and is killed.
+    pub fn send(&self, message: ToJob) {
+        let _ = self.ends.orders.send(message);
     }
 
     /// Passes it the calls to `rank` of a mesh, until the result is dropped.
@@ -186,5 +186,20 @@ impl JobProcess {
             Some(message) => Ok(message),
             None => Err((&mut self.life).await.unwrap_or_else(|error| Death::Crashed(error.to_string()))),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn no_order_of_a_burst_is_lost() {
+        let (ends, channels) = channels();
+        let process = JobProcess { ends, life: tokio::spawn(std::future::pending()) };
+        for _ in 0..1000 {
+            process.send(ToJob::Order(Order::CallStandbys));
+        }
+        assert_eq!(channels.inbox.len(), 1000);
     }
 }

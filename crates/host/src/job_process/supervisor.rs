@@ -154,7 +154,6 @@ impl Supervisor {
             Order::Abandon(_) => working.successor = None,
             _ => {}
         }
-        // A process that takes no orders misses its heartbeats too.
         process.send(ToJob::Order(order));
     }
 

@@ -133,11 +133,12 @@ impl Generations {
             }
             Order::Committed(id, commit_ack) => self.current(&id)?.commit_acks.try_send(commit_ack).ok()?,
             Order::Save(id, order) => self.current(&id)?.save_orders.give(order),
-            Order::HandIn(id, leaver, time_left) => {
+            Order::HandIn(id, first, others) => {
                 let Work { reporter, lot, .. } = self.current(&id)?;
-                if own_group(reporter.assignment.get()?).any(|peer| peer.id == leaver) {
-                    lot.open.hand_in_before(Instant::now() + time_left);
-                }
+                let leavers = BTreeMap::from_iter(others.into_iter().chain([first]));
+                let group = own_group(reporter.assignment.get()?);
+                let time_left = group.filter_map(|peer| leavers.get(&peer.id)).min()?;
+                lot.open.hand_in_before(Instant::now() + *time_left);
             }
             Order::Repaired(id) => _ = self.current(&id)?.is_repaired.send_replace(true),
             Order::Stop(_) | Order::Interrupt(_) | Order::Adopt(..) | Order::CallStandbys | Order::Leave => {}

@@ -296,12 +296,11 @@ impl State {
         let Live { wind_down, grant, .. } = &self.jobs[job].live;
         let Some(generation) = wind_down.generation.as_ref().filter(|_| wind_down.is_urgent) else { return };
         let unannounced = grant.iter().filter(|id| !wind_down.announced_leavers.contains(*id));
-        let leavers =
-            Vec::from_iter(unannounced.filter_map(|id| Some((id.clone(), self.notice(id)?.works_until))));
-        for (leaver, works_until) in &leavers {
-            let order = || protocol::Order::HandIn(generation.clone(), leaver.clone(), *works_until - now);
-            self.orders.extend(grant.iter().map(|id| Order::Tell(id.clone(), order())));
-        }
+        let time_left = |id: &HostId| Some((id.clone(), self.notice(id)?.works_until - now));
+        let leavers = Vec::from_iter(unannounced.filter_map(time_left));
+        let Some((first, others)) = leavers.split_first() else { return };
+        let order = || protocol::Order::HandIn(generation.clone(), first.clone(), others.to_vec());
+        self.orders.extend(grant.iter().map(|id| Order::Tell(id.clone(), order())));
         self.job(job).live.wind_down.announced_leavers.extend(leavers.into_iter().map(|(id, _)| id));
     }
 

@@ -28,7 +28,7 @@ use trimtab_checkpoint::files::Peer;
 use trimtab_metastore::{MetaStoreError, decode, encode};
 use trimtab_net::{Acceptor, Connection, Purpose};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, send_with_beats};
+use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, send_with_beats};
 
 use crate::error::Deposed;
 use crate::state::register::drains::DrainOrder;
@@ -85,7 +85,7 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     }
 
     let (id, gone) = (info.peer.id.clone(), CancellationToken::new());
-    let (orders, outbox) = mpsc::channel(OUTBOX_MESSAGES);
+    let (orders, outbox) = mpsc::unbounded_channel();
     let session = Session {
         number,
         counted_elsewhere_until: Instant::now() + counted_for(&info).saturating_sub(leaderless_for),
