@@ -99,12 +99,12 @@ fn work_adds_up_over_several_losses_in_one_step() {
 fn a_notice_that_is_shorter_than_the_step_costs_only_unfinished_microbatches() {
     let (clean, _) = run(0, ONE_GROUP, |_| ());
     for notice_ms in [2000, 3000, 4000] {
-        let (digests, carried) = run(3, ONE_GROUP, |cluster| assert!(cluster.give_notice(1, notice_ms)));
+        let (digests, carried) = run(3, ONE_GROUP, |cluster| assert!(cluster.take_back(1, notice_ms)));
         assert!(digests == clean && carried >= MICROBATCHES / 4, "{carried} carried after {notice_ms} ms");
     }
     // Such a notice ends about when the step does, which may leave nothing to carry.
     for notice_ms in [4500, 5000, 5500] {
-        assert!(run(3, ONE_GROUP, |cluster| assert!(cluster.give_notice(1, notice_ms))).0 == clean);
+        assert!(run(3, ONE_GROUP, |cluster| assert!(cluster.take_back(1, notice_ms))).0 == clean);
     }
 }
 

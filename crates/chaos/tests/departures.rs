@@ -65,6 +65,10 @@ fn give_notice(cluster: &mut Scripted<'_>, hosts: &[Node], notice_ms: u64) {
     assert!(hosts.iter().all(|&host| cluster.give_notice(host, notice_ms)));
 }
 
+fn take_back(cluster: &mut Scripted<'_>, hosts: &[Node], notice_ms: u64) {
+    assert!(hosts.iter().all(|&host| cluster.take_back(host, notice_ms)));
+}
+
 fn await_exits(cluster: &mut Scripted<'_>, hosts: &[Node]) {
     cluster.poll_until("they exit", 1, |it| hosts.iter().all(|&host| it.has_exited(host)));
 }
@@ -114,7 +118,7 @@ fn the_old_copies_on_a_drained_host_keep_nobody_from_handing_over() {
         pause(cluster, "job");
         assert!(cluster.order(Order::Drain(drained), 60_000));
         let pair = holders(cluster, "job", &[drained]).swap_remove(0);
-        give_notice(cluster, &pair, NOTICE_MS);
+        take_back(cluster, &pair, NOTICE_MS);
         await_exits(cluster, &pair);
         let gone = [&pair[..], &[drained]].concat();
         assert_eq!(fewest_copies(cluster, "job", &gone), 2);
@@ -140,7 +144,7 @@ fn the_release_of_a_successors_host_is_caught() {
 fn drain_newcomers_at(stage: usize) {
     on_a_job(stage as u64, &pool(6, 0, 6), &["save.keep_every=0"], |cluster| {
         let newcomers = [4, 5];
-        give_notice(cluster, &newcomers, NOTICE_MS);
+        take_back(cluster, &newcomers, NOTICE_MS);
         await_exits(cluster, &newcomers);
         await_steps(cluster, 12);
         cluster.take_waste();
@@ -170,7 +174,7 @@ fn a_step_is_not_adopted_from_partners_that_leave_without_it() {
             let mut sets = holders(cluster, "job", &[]);
             let writers = sets.pop().unwrap();
             let pair = sets.into_iter().find(|set| set.iter().all(|host| !writers.contains(host))).unwrap();
-            give_notice(cluster, &pair, NOTICE_MS);
+            take_back(cluster, &pair, NOTICE_MS);
             let crash = Trigger { phase: Phase::Commit, skip: 0, disruption: Disruption::Kill, victim: None };
             let crashed = cluster.await_trigger(crash, 10_000).unwrap();
             cluster.revive(crashed);
@@ -195,13 +199,13 @@ fn a_fork_outlasts_the_hosts_that_were_handing_its_parent_over() {
             // The fork cannot train, so it keeps its first step.
             let settings = ["hosts=6", "min_hosts=6"];
             if seed % 2 == 0 {
-                give_notice(cluster, &pair, NOTICE_MS);
+                take_back(cluster, &pair, NOTICE_MS);
                 cluster.wait(100 * seed);
                 cluster.fork(("job", None), "fork", &settings, |_| {});
             } else {
                 cluster.fork(("job", None), "fork", &settings, |cluster| {
                     cluster.wait(40 * seed);
-                    give_notice(cluster, &pair, NOTICE_MS);
+                    take_back(cluster, &pair, NOTICE_MS);
                 });
             }
             await_exits(cluster, &pair);
@@ -216,7 +220,7 @@ fn copies_of_a_fork_during_a_notice() -> usize {
     on_a_job(1, &pool(5, 0, 2), &[], |cluster| {
         let pair = hosts_of(cluster, "job");
         pause(cluster, "job");
-        give_notice(cluster, &pair, 120_000);
+        take_back(cluster, &pair, 120_000);
         slow_down(cluster, &pair, Ailment::NarrowLink { kbit_per_s: 200 });
         cluster.fork(("job", None), "fork", &["hosts=6", "min_hosts=6"], |cluster| {
             cluster.poll_until("it has a record", 1, |it| it.record("jobs/fork").is_some());
@@ -247,7 +251,7 @@ fn one_full_stable_disk_leaves_no_file_on_spot_hosts_alone() {
     for offset in [1, 2] {
         beside_spot_hosts(|cluster, leaver, _| {
             cluster.set_full((leaver + offset) % 3, true);
-            give_notice(cluster, &[leaver], NOTICE_MS);
+            take_back(cluster, &[leaver], NOTICE_MS);
             await_exits(cluster, &[leaver]);
             assert_eq!(fewest_copies(cluster, "job", &[leaver, 3, 4, 5]), 1);
         });
@@ -258,7 +262,7 @@ fn one_full_stable_disk_leaves_no_file_on_spot_hosts_alone() {
 fn a_hand_over_is_tried_again_until_a_disk_has_room() {
     beside_spot_hosts(|cluster, leaver, _| {
         (0..3).for_each(|host| cluster.set_full(host, true));
-        give_notice(cluster, &[leaver], NOTICE_MS);
+        take_back(cluster, &[leaver], NOTICE_MS);
         cluster.wait(10_000);
         cluster.set_full((leaver + 1) % 3, false);
         await_exits(cluster, &[leaver]);
@@ -270,7 +274,7 @@ fn a_hand_over_is_tried_again_until_a_disk_has_room() {
 fn a_host_whose_disk_hangs_for_a_while_still_hands_over() {
     beside_spot_hosts(|cluster, leaver, _| {
         cluster.hang_disk(leaver, 9000);
-        give_notice(cluster, &[leaver], NOTICE_MS);
+        take_back(cluster, &[leaver], NOTICE_MS);
         await_exits(cluster, &[leaver]);
         assert_eq!(fewest_copies(cluster, "job", &[leaver, 3, 4, 5]), 1);
     });
@@ -280,7 +284,7 @@ fn a_host_whose_disk_hangs_for_a_while_still_hands_over() {
 fn a_spot_host_stays_until_its_files_have_all_their_copies_elsewhere() {
     beside_spot_hosts(|cluster, _, leaver| {
         let began_s = cluster.now_s();
-        give_notice(cluster, &[leaver], NOTICE_MS);
+        take_back(cluster, &[leaver], NOTICE_MS);
         await_exits(cluster, &[leaver]);
         assert_eq!(fewest_copies(cluster, "job", &[leaver]), 2);
         assert!(cluster.now_s() < began_s + 5.0);
@@ -293,7 +297,7 @@ fn the_hung_disk_of_another_host_does_not_use_up_a_short_notice() {
         let pair = hosts_of(cluster, "job");
         pause(cluster, "job");
         cluster.hang_disk((0..5).find(|host| !pair.contains(host)).unwrap(), 60_000);
-        give_notice(cluster, &pair, 5000);
+        take_back(cluster, &pair, 5000);
         await_exits(cluster, &pair);
         assert!(fewest_copies(cluster, "job", &pair) > 0);
     });
@@ -307,9 +311,9 @@ fn a_short_notice_does_not_wait_behind_a_long_hand_over() {
         let [slow, hurried] = ["job", "small"].map(|job| hosts_of(cluster, job));
         ["job", "small"].into_iter().for_each(|job| pause(cluster, job));
         slow_down(cluster, &slow, Ailment::NarrowLink { kbit_per_s: 400 });
-        give_notice(cluster, &slow, 120_000);
+        take_back(cluster, &slow, 120_000);
         cluster.wait(2000);
-        give_notice(cluster, &hurried, 10_000);
+        take_back(cluster, &hurried, 10_000);
         await_exits(cluster, &hurried);
         assert!(fewest_copies(cluster, "small", &hurried) > 0);
         assert!(!slow.iter().all(|&host| cluster.has_exited(host)));
@@ -330,7 +334,7 @@ fn a_notice_that_is_too_short_for_all_files_saves_the_newest_step_of_every_job()
         }
         slow_down(cluster, &pair, Ailment::NarrowLink { kbit_per_s: 400 });
         let ends_s = cluster.now_s() + 20.0;
-        give_notice(cluster, &pair, 20_000);
+        take_back(cluster, &pair, 20_000);
         await_exits(cluster, &pair);
         assert!(cluster.now_s() >= ends_s - 0.1);
         assert_eq!(["a", "job", "z"].map(|job| fewest_copies(cluster, job, &pair)), [1; 3]);
@@ -386,7 +390,7 @@ fn a_drain_does_not_count_the_copies_on_hosts_that_have_a_notice() {
         cluster.poll_until("its files are copied", 1, |it| fewest_copies(it, "job", &[drained]) == 2);
         let pair = holders(cluster, "job", &[drained]).swap_remove(0);
         slow_down(cluster, &[&pair[..], &[drained]].concat(), Ailment::NarrowLink { kbit_per_s: 400 });
-        give_notice(cluster, &pair, 120_000);
+        take_back(cluster, &pair, 120_000);
         assert!(cluster.order(Order::Drain(drained), 300_000));
         assert!(fewest_copies(cluster, "job", &[&pair[..], &[drained]].concat()) >= 2);
     });
@@ -406,7 +410,7 @@ fn a_surplus_copy_stays_if_the_other_holders_get_a_notice_while_they_reread_thei
         cluster.wait(1500);
         // Nothing can be handed over, so every holder stays until its notice ends.
         all.iter().for_each(|&host| cluster.set_full(host, true));
-        give_notice(cluster, &before[0], NOTICE_MS);
+        take_back(cluster, &before[0], NOTICE_MS);
         cluster.wait(2);
         all.iter().for_each(|&host| _ = cluster.set_ailing(host, Ailment::HungReads, false));
         cluster.wait(5000);
@@ -468,7 +472,7 @@ fn the_last_save_of_partners_that_leave_costs_them_no_hand_over() {
         on_a_large_state(seconds, |cluster, link| {
             slow_down(cluster, &[0, 1], link);
             cluster.wait(after_ms);
-            give_notice(cluster, &[0, 1], NOTICE_MS);
+            take_back(cluster, &[0, 1], NOTICE_MS);
             await_exits(cluster, &[0, 1]);
             is_lost = fewest_copies(cluster, "job", &[0, 1]) == 0;
         });
@@ -483,7 +487,7 @@ fn partners_that_leave_hand_their_last_step_over_before_its_commit() {
         slow_down(cluster, &[0, 1], link);
         cluster.wait(100);
         let step = cluster.committed_step();
-        give_notice(cluster, &[0, 1], NOTICE_MS);
+        take_back(cluster, &[0, 1], NOTICE_MS);
         cluster.poll_until("the step in progress is saved", 1, |it| it.committed_step() > step);
         assert!(fewest_copies(cluster, "job", &[0, 1]) > 0);
     });
@@ -495,7 +499,7 @@ fn a_receiver_with_a_narrow_link_costs_no_hand_over() {
         on_a_large_state(200, |cluster, link| {
             pause(cluster, "job");
             slow_down(cluster, &[receiver], link);
-            give_notice(cluster, &[0, 1], NOTICE_MS);
+            take_back(cluster, &[0, 1], NOTICE_MS);
             await_exits(cluster, &[0, 1]);
             assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "host {receiver} is slow");
         });
@@ -509,7 +513,7 @@ fn idle_partners_whose_leader_goes_with_them_hand_over_under_the_standby() {
     on_a_job(1, &scenario, &[], |cluster| {
         let (pair, leader) = (hosts_of(cluster, "job"), cluster.leader());
         pause(cluster, "job");
-        give_notice(cluster, &pair, NOTICE_MS);
+        take_back(cluster, &pair, NOTICE_MS);
         cluster.disrupt(&[leader], Disruption::Kill);
         await_exits(cluster, &pair);
         assert!(fewest_copies(cluster, "job", &pair) > 0);
@@ -522,7 +526,7 @@ fn a_leader_that_is_stopped_first_finishes_the_hand_overs() {
         let pair = hosts_of(cluster, "job");
         pause(cluster, "job");
         slow_down(cluster, &pair, Ailment::NarrowLink { kbit_per_s: 400 });
-        give_notice(cluster, &pair, NOTICE_MS);
+        take_back(cluster, &pair, NOTICE_MS);
         let stop = async |leader: Leader| {
             leader.save_before_stopping().await;
             Ok(())
@@ -541,7 +545,7 @@ fn a_full_disk_elsewhere_costs_partners_that_restart_no_finished_step() {
         });
         let pair = hosts_of(cluster, "job");
         cluster.set_full(3 - pair[0] - pair[1], true);
-        give_notice(cluster, &pair, NOTICE_MS);
+        take_back(cluster, &pair, NOTICE_MS);
         await_exits(cluster, &pair);
         assert!(cluster.committed_step() >= Some(10));
     });
@@ -554,7 +558,7 @@ fn kept_steps_are_handed_over_before_a_step_that_is_not_saved_yet() {
         slow_down(cluster, &pair, Ailment::NarrowLink { kbit_per_s: 1000 });
         cluster.wait(50);
         let step = cluster.committed_step();
-        give_notice(cluster, &pair, 120_000);
+        take_back(cluster, &pair, 120_000);
         cluster.poll_until("the step in progress is saved", 1, |it| it.committed_step() > step);
         let is_kept =
             |name: &String| FileId::parse(name).is_some_and(|it| it.kind.is_state() && it.step == 2);
@@ -572,7 +576,7 @@ fn a_hand_over_outlasts_a_restart_of_the_only_server() {
     on_a_large_state(8, |cluster, link| {
         pause(cluster, "job");
         slow_down(cluster, &[0, 1], link);
-        give_notice(cluster, &[0, 1], NOTICE_MS);
+        take_back(cluster, &[0, 1], NOTICE_MS);
         cluster.wait(1000);
         let server = cluster.leader();
         cluster.disrupt(&[server], Disruption::Kill);
@@ -587,7 +591,7 @@ fn a_hand_over_outlasts_a_restart_of_the_only_server() {
 fn a_running_job_hands_over_a_state_that_takes_nearly_all_of_the_notice() {
     on_a_large_state(40, |cluster, link| {
         slow_down(cluster, &[0, 1], link);
-        give_notice(cluster, &[0, 1], NOTICE_MS);
+        take_back(cluster, &[0, 1], NOTICE_MS);
         await_exits(cluster, &[0, 1]);
         assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
     });
@@ -599,7 +603,7 @@ fn a_running_job_whose_shards_fit_a_sockets_buffer_is_handed_over() {
         on_a_buffered_state(24, 1 << 20, |cluster, link| {
             slow_down(cluster, &[0, 1], link);
             cluster.wait(after_ms);
-            give_notice(cluster, &[0, 1], NOTICE_MS);
+            take_back(cluster, &[0, 1], NOTICE_MS);
             await_exits(cluster, &[0, 1]);
             assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
         });
@@ -619,7 +623,7 @@ fn a_notice_that_comes_while_the_only_server_restarts_is_used() {
         pause(cluster, "job");
         restart_the_server(cluster, |cluster| {
             cluster.wait(12_000);
-            give_notice(cluster, &[0, 1], NOTICE_MS);
+            take_back(cluster, &[0, 1], NOTICE_MS);
             cluster.wait(2000);
         });
         await_exits(cluster, &[0, 1]);
@@ -633,7 +637,7 @@ fn a_new_leader_does_not_begin_half_sent_copies_again() {
         on_a_large_state(40, |cluster, link| {
             pause(cluster, "job");
             slow_down(cluster, &[0, 1], link);
-            give_notice(cluster, &[0, 1], NOTICE_MS);
+            take_back(cluster, &[0, 1], NOTICE_MS);
             cluster.wait(after_ms);
             restart_the_server(cluster, |cluster| cluster.wait(200));
             await_exits(cluster, &[0, 1]);
@@ -651,7 +655,7 @@ fn a_stable_host_leaves_no_step_of_a_running_job_on_a_spot_host_alone() {
         on_the_state_of(pool(3, 1, 2), &[1, 2], seconds, |cluster, link| {
             slow_down(cluster, &[0], link);
             cluster.wait(after_ms);
-            give_notice(cluster, &[0], NOTICE_MS);
+            take_back(cluster, &[0], NOTICE_MS);
             await_exits(cluster, &[0]);
             is_lost = fewest_copies(cluster, "job", &[0, 3]) == 0;
         });
@@ -674,7 +678,7 @@ fn one_jobs_last_stable_copy_goes_before_the_older_steps_of_another() {
         assert!(holders(cluster, "job", &[]).contains(&vec![0, 1]));
         assert!(holders(cluster, "other", &[]).contains(&vec![0, 4]));
         slow_down(cluster, &[0, 1], link);
-        give_notice(cluster, &[0, 1], 27_000);
+        take_back(cluster, &[0, 1], 27_000);
         await_exits(cluster, &[0, 1]);
         assert!(
             ["job", "other"].iter().all(|job| fewest_copies(cluster, job, &[0, 1, 4]) > 0),
@@ -693,7 +697,7 @@ fn state_that_forks_share_is_handed_over_once() {
             assert_eq!(fewest_copies(cluster, fork, &[0, 1]), 0);
         }
         slow_down(cluster, &[0, 1], link);
-        give_notice(cluster, &[0, 1], NOTICE_MS);
+        take_back(cluster, &[0, 1], NOTICE_MS);
         await_exits(cluster, &[0, 1]);
         for job in forks.into_iter().chain(["job"]) {
             assert!(fewest_copies(cluster, job, &[0, 1]) > 0, "{job} is lost");
@@ -716,7 +720,7 @@ fn the_whole_forms_of_a_paused_job_wait_for_the_only_copy_of_another() {
         let files = ["job", "other"].map(|job| files_of_the_saved_step(cluster, job));
         let bytes: u64 = files.iter().flatten().map(|file| file.bytes).sum();
         slow_down(cluster, &[0, 1], Ailment::NarrowLink { kbit_per_s: 8 * bytes / 1000 / 38 });
-        give_notice(cluster, &[0, 1], NOTICE_MS);
+        take_back(cluster, &[0, 1], NOTICE_MS);
         await_exits(cluster, &[0, 1]);
         for job in ["job", "other"] {
             assert!(fewest_copies(cluster, job, &[0, 1]) > 0, "{job} is lost");
@@ -736,20 +740,60 @@ fn a_notice_during_a_drain_sends_no_last_copy_twice() {
             };
             cluster.ask(60_000, drain).unwrap();
             cluster.wait(after_ms);
-            give_notice(cluster, &[0, 1], NOTICE_MS);
+            take_back(cluster, &[0, 1], NOTICE_MS);
             await_exits(cluster, &[0, 1]);
             assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost after {after_ms} ms");
         });
     }
 }
 
-/// It is among the known issues.
 #[test]
-#[should_panic(expected = "the job is lost")]
 fn a_running_job_hands_over_a_state_whose_bytes_alone_just_fit_the_notice() {
     on_a_large_state(44, |cluster, link| {
         slow_down(cluster, &[0, 1], link);
         give_notice(cluster, &[0, 1], NOTICE_MS);
+        await_exits(cluster, &[0, 1]);
+        assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
+    });
+}
+
+#[test]
+fn hosts_outstay_a_notice_that_is_far_too_short_and_send_nothing_twice() {
+    for notice_ms in [0, 3000] {
+        on_a_large_state(40, |cluster, link| {
+            slow_down(cluster, &[0, 1], link);
+            let began_s = cluster.now_s();
+            give_notice(cluster, &[0, 1], notice_ms);
+            cluster.poll_until("its step is safe", 100, |it| fewest_copies(it, "job", &[0, 1]) > 0);
+            let took_s = cluster.now_s() - began_s;
+            assert!(took_s < 30.0, "two links took {took_s} s for what one sends in 40");
+            await_exits(cluster, &[0, 1]);
+            assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
+        });
+    }
+}
+
+#[test]
+fn a_host_outstays_its_notice_until_another_has_room_for_its_last_copies() {
+    on_a_large_state(1, |cluster, _| {
+        pause(cluster, "job");
+        (2..5).for_each(|host| cluster.set_full(host, true));
+        give_notice(cluster, &[0, 1], NOTICE_MS);
+        cluster.wait(2 * NOTICE_MS);
+        cluster.set_full(4, false);
+        await_exits(cluster, &[0, 1]);
+        assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
+    });
+}
+
+#[test]
+fn a_server_that_is_away_for_most_of_a_notice_costs_no_hand_over() {
+    on_a_large_state(1, |cluster, _| {
+        pause(cluster, "job");
+        restart_the_server(cluster, |cluster| {
+            take_back(cluster, &[0, 1], 60_000);
+            cluster.wait(40_000);
+        });
         await_exits(cluster, &[0, 1]);
         assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
     });

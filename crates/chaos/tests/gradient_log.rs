@@ -261,7 +261,7 @@ fn frozen_weights_keep_their_first_files_through_changes_of_hosts() {
     run_with(&["lora.rank=2", "save.keep_every=4"], HOSTS, 2, 1, |cluster| {
         for host in 0..HOSTS {
             if host % 2 == 0 {
-                assert!(cluster.give_notice(host, 25_000));
+                assert!(cluster.take_back(host, 25_000));
                 cluster.wait_until("it exits", |it| it.has_exited(host));
             }
             cluster.disrupt(&[host], Disruption::Kill);

@@ -74,7 +74,7 @@ fn await_hosts(cluster: &mut Scripted<'_>, names: &str) {
 }
 
 fn stop_with_notice(cluster: &mut Scripted<'_>, leavers: &[Node]) {
-    assert!(leavers.iter().all(|&host| cluster.give_notice(host, NOTICE_MS)));
+    assert!(leavers.iter().all(|&host| cluster.take_back(host, NOTICE_MS)));
     cluster.wait_until("they exit", |it| leavers.iter().all(|&host| it.has_exited(host)));
 }
 
@@ -113,7 +113,7 @@ fn a_notice_that_comes_during_a_hand_over_wastes_nothing() {
     let stages = stages_of_a_replacement();
     (0..stages).into_par_iter().for_each(|stage| {
         let waste = waste_of(stage as u64, 1, |cluster| {
-            assert!(cluster.give_notice(3, NOTICE_MS));
+            assert!(cluster.take_back(3, NOTICE_MS));
             cluster.poll_until("it has come so far", 1, |it| it.stages() > stage);
             stop_with_notice(cluster, &[2]);
             await_hosts(cluster, "h0 h1 h4");
@@ -148,7 +148,7 @@ fn a_join_discards_nothing_of_a_step_that_is_overdue() {
 fn nor_does_a_notice_that_outlasts_such_a_step() {
     let waste = waste_of(0, 1, |cluster| {
         await_a_stall(cluster, 4);
-        assert!(cluster.give_notice(3, 300_000));
+        assert!(cluster.take_back(3, 300_000));
         await_hosts(cluster, "h0 h1 h2 h4");
     });
     assert_eq!(waste, Waste::default());
@@ -183,7 +183,7 @@ fn the_loss_of_any_role_at_any_message_costs_one_restart_at_most() {
         let disruption = [Disruption::Kill, Disruption::Freeze, Disruption::CutPower][seed as usize % 3];
         let case = format!("{disruption:?} of {victim} at stage {stage}, seed {seed}");
         let waste = waste_of(seed, 1, |cluster| {
-            assert!(cluster.give_notice(leaver, NOTICE_MS));
+            assert!(cluster.take_back(leaver, NOTICE_MS));
             assert!(cluster.disrupt_at_stage(stage, victim, disruption), "{case}");
             let struck_s = cluster.now_s();
             if victim == leader {
@@ -211,7 +211,7 @@ fn links_between_hosts_that_are_reset_at_any_message_cost_one_restart_at_most() 
     Vec::from_iter(cases).into_par_iter().for_each(|(stage, victim)| {
         let case = format!("the links of {victim} at stage {stage}");
         let waste = waste_of((stage + victim) as u64, 1, |cluster| {
-            assert!(cluster.give_notice(leaver, NOTICE_MS));
+            assert!(cluster.take_back(leaver, NOTICE_MS));
             cluster.poll_until("it has come so far", 1, |it| it.stages() > stage);
             cluster.reset_links(victim, &Vec::from_iter(0..=SPARE));
             let struck_s = cluster.now_s();

@@ -61,7 +61,7 @@ fn hosts(cluster: &mut Scripted<'_>) -> Vec<HostView> {
 /// Returns the seconds that the hosts took to exit.
 fn stop_with_notice(cluster: &mut Scripted<'_>, hosts: &[Node]) -> f64 {
     let began_s = cluster.now_s();
-    assert!(hosts.iter().all(|&host| cluster.give_notice(host, NOTICE_MS)));
+    assert!(hosts.iter().all(|&host| cluster.take_back(host, NOTICE_MS)));
     cluster.wait_until("they exit", |it| hosts.iter().all(|&host| it.has_exited(host)));
     cluster.now_s() - began_s
 }
@@ -179,7 +179,7 @@ fn a_stable_host_with_a_notice_leaves_no_file_on_spot_hosts_alone() {
             let is_safe = |shard| (0..3).any(|host| host != leaver && shards(it, host).contains(shard));
             Vec::from_iter(of_spot_hosts.iter().filter(|shard| !is_safe(*shard)).cloned())
         };
-        assert!(!at_risk(cluster).is_empty() && cluster.give_notice(leaver, NOTICE_MS));
+        assert!(!at_risk(cluster).is_empty() && cluster.take_back(leaver, NOTICE_MS));
         cluster.poll_until("it exits", 1, |it| it.has_exited(leaver));
         assert_eq!(at_risk(cluster), [""; 0]);
     });
@@ -198,7 +198,7 @@ fn seventy_notices_in_one_moment_discard_no_finished_step() {
         cluster.poll_until("it trains", 10, |it| it.newest_step_begun() >= step);
         let server = cluster.leader();
         cluster.disrupt(&[server], Disruption::Freeze);
-        assert!((stable..hosts).all(|host| cluster.give_notice(host, NOTICE_MS)));
+        assert!((stable..hosts).all(|host| cluster.take_back(host, NOTICE_MS)));
         cluster.wait(200);
         cluster.revive(server);
         cluster.poll_until("they exit", 10, |it| (stable..hosts).all(|host| it.has_exited(host)));

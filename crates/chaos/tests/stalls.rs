@@ -128,7 +128,7 @@ fn a_job_whose_ranks_pass_on_the_roster_is_handed_over_without_waste() {
     on_a_running_job(40, &["tokens_per_step=2048"], |cluster| {
         await_a_step_on(cluster, 40);
         cluster.take_waste();
-        assert!(cluster.give_notice(0, 25_000));
+        assert!(cluster.take_back(0, 25_000));
         await_a_step_on(cluster, 39);
         assert_eq!(cluster.take_waste(), Default::default());
     });

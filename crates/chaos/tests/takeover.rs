@@ -286,7 +286,7 @@ fn a_new_leader_does_not_begin_a_spot_hosts_minute_again() {
 }
 
 #[test]
-fn a_host_with_a_notice_waits_for_the_next_leader_but_not_for_long() {
+fn a_host_with_a_notice_waits_for_the_next_leader_until_that_has_run_out() {
     on_a_job(100, |cluster| {
         cluster.disrupt(&[SERVER], Disruption::Kill);
         assert!(cluster.give_notice(4, 25_000));
@@ -301,7 +301,9 @@ fn a_host_with_a_notice_waits_for_the_next_leader_but_not_for_long() {
 
         cluster.disrupt(&[SERVER], Disruption::Kill);
         assert!(cluster.give_notice(3, 25_000));
-        cluster.wait(11_000);
+        cluster.wait(24_000);
+        assert!(!cluster.has_exited(3));
+        cluster.wait(2000);
         assert!(cluster.has_exited(3));
     });
 }

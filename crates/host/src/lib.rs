@@ -5,8 +5,8 @@
 //!   events while it is away, and rejoin without a special recovery.
 //! - It works for at most one generation. If it loses its leader it goes on, until the next one stops or adopts that.
 //! - It serves its files whether or not there is a leader.
-//! - After a notice it goes on as before, until the leader lets it leave, or the time is up. Without a leader it
-//!   waits for the next one, unless it has neither work nor any job's file.
+//! - After a notice it goes on as before until the leader lets it leave, even when the time is up. Without a leader it
+//!   spends its notice waiting for the next one, unless it has neither work nor any job's file.
 //! - A job loads, trains and saves in [`job_process`], which the host can kill. Only bounded replays of logs run here.
 
 mod checkup;
@@ -43,7 +43,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
@@ -72,7 +72,7 @@ const REDIAL_AFTER_REFUSAL: Duration = Duration::from_secs(5);
 const REDIAL_DEPOSED_AFTER: Duration = Duration::from_secs(2);
 /// Longer than a slow leader may take to repeat its order.
 const CALL_STANDBYS_FOR: Duration = Duration::from_secs(5);
-/// A host that has a notice waits no longer for a leader. An election takes about half of this.
+/// A host waits so long for the next leader even if its notice runs out. An election takes about half of this.
 const LEADER_AWAITED_WITH_NOTICE: Duration = Duration::from_secs(10);
 /// After this long without a leader, a generation gives its memory back.
 const LEADERLESS_WORK_MAX: Duration = Duration::from_secs(600);
@@ -100,7 +100,7 @@ pub async fn serve(config: HostConfig, acceptor: Acceptor) {
     serve_until_notice(config, acceptor, std::future::pending().boxed()).await;
 }
 
-/// Like [`serve`], but when `notice` yields a time, the host uses at most that to hand over, and then returns.
+/// Like [`serve`], but when `notice` yields a time, the host hands over, within that time if it can, and returns.
 pub async fn serve_until_notice(
     config: HostConfig,
     acceptor: Acceptor,
@@ -170,11 +170,19 @@ pub async fn serve_until_notice(
         }
     };
     let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
-    let notice = exits_at.clone().inspect(|_| files.hold_nothing_back());
+    let notice = async {
+        let exits_at = exits_at.clone().await;
+        files.hold_nothing_back();
+        sleep_until(exits_at).await;
+        tracing::warn!(
+            "the notice has run out, but this host may still have last copies; SIGINT ends it at once"
+        );
+        std::future::pending().await
+    };
     tokio::select! {
         biased;
         () = follow => {}
-        () = notice.then(sleep_until) => tracing::warn!("the notice has run out before all was handed over"),
+        () = notice => {}
         () = accept(acceptor, &files, &blob_store, &mesh_listener, &lender, &starter, &rosters) => {}
         () = blob_store.scrub() => {}
     }
@@ -291,11 +299,11 @@ async fn work_without_leader(
     supervisor: &mut Supervisor,
     last_work: &Mutex<LastWork>,
     blob_store: &BlobStore,
-    notice: impl Future,
+    exits_at: impl Future<Output = Instant>,
 ) {
     let lost_at = Instant::now();
     let mut leaving = std::pin::pin!(async {
-        notice.await;
+        let deadline = exits_at.await.max(lost_at + LEADER_AWAITED_WITH_NOTICE);
         // Even a server that does not answer may be restarting, and only a leader knows which copies are the last.
         let has_nothing_to_lose = async {
             while last_work.lock().is_training() {
@@ -305,7 +313,7 @@ async fn work_without_leader(
                 std::future::pending().await
             }
         };
-        let _ = timeout(LEADER_AWAITED_WITH_NOTICE, has_nothing_to_lose).await;
+        let _ = timeout_at(deadline, has_nothing_to_lose).await;
     });
     loop {
         let is_running = last_work.lock().running().is_some();

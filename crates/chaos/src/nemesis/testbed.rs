@@ -225,7 +225,7 @@ pub trait Testbed {
         0..0
     }
 
-    /// Sends a host SIGTERM, after which it has so long. Says whether it got that.
+    /// Sends a host SIGTERM, with so long a `--notice`. Says whether it got that.
     fn give_notice(&mut self, _host: Node, _notice_ms: u64) -> bool {
         false
     }

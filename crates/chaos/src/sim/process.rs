@@ -37,6 +37,8 @@ pub struct Process {
     pub stutters: bool,
     /// It has been given notice.
     pub may_exit: bool,
+    /// It is killed at this time.
+    pub killed_at_ms: u64,
     runtime: Runtime,
     main: JoinHandle<()>,
     clock_ms: u64,
@@ -65,6 +67,7 @@ impl Process {
             busy_until_ms: 0,
             stutters: false,
             may_exit: false,
+            killed_at_ms: u64::MAX,
             runtime,
             main,
             has_work: true,

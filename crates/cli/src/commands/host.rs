@@ -48,7 +48,7 @@ pub struct Args {
     // journal/decisions/scheduling/spot-hosts.md.
     #[arg(long)]
     spot: bool,
-    /// After SIGTERM, take at most this long to have finished work saved and to hand over last copies. A second signal ends it at once
+    /// After SIGTERM, plan to have finished work saved and last copies handed over within this time. Only last copies keep it longer. A second signal ends it at once
     #[arg(long, value_name = "SECONDS", default_value_t = 25, value_parser = clap::value_parser!(u64).range(..=86_400))]
     notice: u64,
     /// Threads to train on [default: one for each core]

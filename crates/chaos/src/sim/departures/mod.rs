@@ -178,7 +178,7 @@ impl Departures<'_, '_> {
             Act::Notice => {
                 let notice_ms = self.rng.pick(&[2000, 8000, 25_000, 25_000]);
                 for host in self.victims() {
-                    self.noticed.extend(self.cluster.give_notice(host, notice_ms).then_some(host));
+                    self.noticed.extend(self.cluster.take_back(host, notice_ms).then_some(host));
                 }
             }
             Act::Drain => {

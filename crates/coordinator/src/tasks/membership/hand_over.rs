@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A host is let go only if an inventory, which was begun after its last duty had ended, shows no last copy on it. Until then
-//!   the hand-over is repeated, for as long as the host stays.
+//!   the hand-over is repeated, for as long as the host stays, which may be beyond its notice.
 //! - Those inventories fence, so no removal that was decided earlier takes a copy that they count.
 //! - Each host sends its own files, and inventories are taken meanwhile, so none waits for another's copies.
 //! - All of it follows from what the hosts report, so a new leader goes on even with the copies that are half sent.
@@ -109,9 +109,12 @@ pub(crate) async fn run(term: &Arc<Term>) {
 
 impl HandOver {
     fn survey<'a>(&self, term: &'a Term) -> impl Future<Output = Survey> + use<'a> {
-        let time_left = self.leavers.iter().map(|it| it.ends_at - Instant::now()).min().unwrap_or_default();
+        // A host that has outstayed its notice hurries no listing, or a slow disk would keep it for good.
+        let time_left =
+            self.leavers.iter().filter_map(|it| it.ends_at.checked_duration_since(Instant::now())).min();
         let mut hosts = term.present_hosts();
-        hosts.patience = (time_left / LISTING_DIVISOR).clamp(LISTING_AWAITED_MIN, TIMEOUT);
+        hosts.patience =
+            time_left.map_or(TIMEOUT, |it| (it / LISTING_DIVISOR).clamp(LISTING_AWAITED_MIN, TIMEOUT));
         hosts.failed_routes = self.failed_routes.clone();
         let (handed_over, mut known) =
             (BTreeSet::from_iter(self.attempts.keys().cloned()), self.newest.clone());

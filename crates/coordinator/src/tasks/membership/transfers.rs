@@ -194,7 +194,8 @@ impl Transfers {
                 && target_count * parcel.senders.len() > 1
                 && self.lags_of_files.get(&parcel.file) < Some(&LAGS_PER_FILE_MAX)
                 && (parcel.senders.iter().any(is_far_behind)
-                    || time > ends_at - Instant::now() && is_last_target())
+                    || ends_at.checked_duration_since(Instant::now()).is_some_and(|left| time > left)
+                        && is_last_target())
         };
         let own = self.under_way.iter().filter(|(_, it)| it.sender == *sender);
         let numbers = Vec::from_iter(own.filter(|(_, it)| lags(it)).map(|(number, _)| *number));
