@@ -49,3 +49,4 @@
 | [WD6](wd6-a-step-keeps-a-stable-hosts-room.md) | A Slurm step of spot hosts keeps a stable host's room (open). |
 | [WD7](wd7-an-uneven-steps-memory.md) | Hosts of an unevenly placed Slurm step offer too little memory (open). |
 | [No id](a-reload-before-the-reaping.md) | `cluster up` left a process dead that had only just been killed. |
+| [OU1](ou1-a-repeated-sigterm.md) | A repeated SIGTERM ended a host at once. |

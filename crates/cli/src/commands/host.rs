@@ -48,7 +48,7 @@ pub struct Args {
     // journal/decisions/scheduling/spot-hosts.md.
     #[arg(long)]
     spot: bool,
-    /// After SIGTERM, plan to have finished work saved and last copies handed over within this time. Only last copies keep it longer. A second signal ends it at once
+    /// After SIGTERM, plan to have finished work saved and last copies handed over within this time. Only last copies keep it longer. SIGINT ends it at once
     #[arg(long, value_name = "SECONDS", default_value_t = 25, value_parser = clap::value_parser!(u64).range(..=86_400))]
     notice: u64,
     /// Threads to train on [default: one for each core]
@@ -184,15 +184,18 @@ async fn serve(args: Args) -> Outcome {
     let config = HostConfig { info, servers: args.servers, endpoint, disk, machine, python, job_program };
     // A listing syncs the files that a restore has put in the place of durable ones.
     let sync = async || drop(files.listing(None).await);
-    let (notice, second_signal) = notice::listen()?;
-    let notice = Box::pin(async move {
-        notice.await;
+    let (signalled, (given, notice)) = (notice::listen()?, tokio::sync::oneshot::channel());
+    let interrupted = async {
+        signalled.await;
+        let interruption = notice::interruption();
         tracing::info!("given notice; leaving within {} s", args.notice);
-        Duration::from_secs(args.notice)
-    });
+        let _ = given.send(Duration::from_secs(args.notice));
+        interruption.await;
+    };
+    let notice = Box::pin(async { notice.await.unwrap_or_default() });
     tokio::select! {
         () = host::serve_until_notice(config, acceptor, notice) => Ok(()),
-        () = second_signal => Ok(()),
+        () = interrupted => Ok(()),
         outcome = keep_folder(identity, sync) => outcome,
         // An account has as few as 128 inotify instances, which the hosts of a crowded machine must not use up.
         never = on_foreign_writes(&args.daemon.dir, &files, args.nice == 0, sync) => match never {},

@@ -1,43 +1,47 @@
 //! How a host learns that it must leave.
 //!
 //! Invariants:
-//! - SIGTERM is a notice, and a later one ends the host at once. One event can send several, as `timeout` and Slurm do, and
-//!   those count as one.
+//! - SIGTERM is a notice, and further ones mean nothing. Slurm, `timeout` and clouds' agents repeat it at any gap.
 //! - Only the host heeds it. Slurm, systemd and a machine's shutdown signal every process, and the job must go on until its
 //!   work is saved.
 
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::time::{Duration, Instant};
 
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::mpsc;
+use tokio::sync::oneshot;
 
 /// If this is set, the end of the standard input is a notice too. Ray's driver sets it, since Ray signals only its worker.
 const NOTICE_AT_END_OF_INPUT: &str = "TRIMTAB_NOTICE_AT_END_OF_INPUT";
-/// Signals that follow the first one this closely have the same cause.
-const SAME_EVENT: Duration = Duration::from_secs(1);
 
-/// Returns a future that completes with the notice, and one that delivers it and completes with the second signal.
-pub fn listen() -> io::Result<(impl Future<Output = ()>, impl Future<Output = ()>)> {
-    let (mut terminate, (notices, mut notice)) = (signal(SignalKind::terminate())?, mpsc::channel(1));
+/// Returns a future that completes with the notice.
+pub fn listen() -> io::Result<impl Future<Output = ()>> {
+    // The handler outlives this stream, so later signals are ignored.
+    let (mut terminate, (input_ends, end_of_input)) = (signal(SignalKind::terminate())?, oneshot::channel());
     if std::env::var_os(NOTICE_AT_END_OF_INPUT).is_some() {
-        let notices = notices.clone();
         std::thread::Builder::new().name("notice".into()).spawn(move || {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            notices.try_send(())
+            input_ends.send(())
         })?;
     }
-    let second_signal = async move {
-        terminate.recv().await;
-        let first_at = Instant::now();
-        let _ = notices.try_send(());
-        // Slurm repeats its signal at several stages of a job's end, and uses SIGKILL when the time is up.
-        let is_under_slurm = std::env::var_os("SLURM_JOB_ID").is_some();
-        while terminate.recv().await.is_some() && (is_under_slurm || first_at.elapsed() < SAME_EVENT) {}
-    };
-    Ok((async move { notice.recv().await.unwrap_or_default() }, second_signal))
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            Ok(()) = end_of_input => {}
+        }
+    })
+}
+
+/// Completes at SIGINT, even in a process that a shell has started in the background, and so with that signal ignored.
+pub fn interruption() -> impl Future<Output = ()> {
+    let interrupt = signal(SignalKind::interrupt());
+    async {
+        match interrupt {
+            Ok(mut interrupt) => _ = interrupt.recv().await,
+            Err(_) => std::future::pending().await,
+        }
+    }
 }
 
 /// Makes the process of `command`, and every program that it starts, ignore SIGTERM from its first instruction on.

@@ -64,7 +64,7 @@ fn sigterm_has_finished_work_saved_even_if_it_reaches_the_jobs_process_too() {
 }
 
 #[test]
-fn a_second_signal_ends_a_host_that_nobody_lets_go() {
+fn a_host_that_nobody_lets_go_ignores_further_sigterms_and_ends_at_sigint() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 1 --no-restart");
     let mut host = workspace.process("pool", "h0");
@@ -77,9 +77,12 @@ fn a_second_signal_ends_a_host_that_nobody_lets_go() {
     signal(pid, Signal::TERM);
     let log = || fs::read_to_string(workspace.path("pool/logs/h0.log")).unwrap();
     wait_until("it has its notice", || log().contains("given notice"));
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    assert!(is_alive(pid));
-    signal(pid, Signal::TERM);
+    for gap_ms in [0, 1100, 500] {
+        std::thread::sleep(std::time::Duration::from_millis(gap_ms));
+        assert!(is_alive(pid));
+        signal(pid, Signal::TERM);
+    }
+    signal(pid, Signal::INT);
     wait_until("it exits", || !is_alive(pid));
     assert!(child.0.wait().unwrap().success());
 }

@@ -63,7 +63,6 @@ pub async fn run_task(tasks: &[String], memory_bytes: u64) -> Outcome {
             .stdout(log.try_clone()?)
             .stderr(log);
         command.env("TRIMTAB_MEMORY_BYTES", (memory_bytes / neighbours as u64).to_string());
-        // Slurm may signal the host too, and a second signal would end it at once.
         command.env("TRIMTAB_NOTICE_AT_END_OF_INPUT", "1");
         let mut host = tokio::process::Command::from(command).spawn()?;
         let input = host.stdin.take();
