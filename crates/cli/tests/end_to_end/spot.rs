@@ -55,6 +55,24 @@ fn a_job_outlasts_all_its_spot_hosts_and_their_disks() {
 }
 
 #[test]
+fn a_pool_remembers_its_notice_and_its_hosts_that_only_store() {
+    let workspace = Workspace::new();
+    let only_stores = |id| workspace.process("pool", id).argv.contains(&"--storage-only".into());
+    workspace.run("cluster up --dir pool --hosts 1 --spot 1 --storage-only 1 --notice 110");
+    let server = workspace.process("pool", "s0");
+    workspace.run("cluster up --dir pool --hosts 1 --storage-only 2");
+    assert!(is_alive(server.pid));
+    assert_eq!(["h0", "h1", "h2", "p0"].map(only_stores), [false, true, true, false]);
+
+    workspace.run("cluster down --dir pool");
+    workspace.run("cluster up --dir pool --hosts 2");
+    assert_eq!(["h0", "h1", "h2", "h3"].map(only_stores), [false, false, true, true]);
+    assert_eq!(workspace.process("pool", "s0").flag("--expect-hosts"), "4");
+    assert!(["h0", "h3", "p0"].iter().all(|id| workspace.process("pool", id).flag("--notice") == "110"));
+    assert_eq!(workspace.run("submit job.toml --dir pool --hosts 3").len(), 12);
+}
+
+#[test]
 fn sigterm_has_finished_work_saved_even_if_it_reaches_the_jobs_process_too() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2 --spot 1 --no-restart");

@@ -18,6 +18,10 @@ pub struct Flags {
     #[arg(long, value_name = "N", value_parser = clap::builder::RangedU64ValueParser::<usize>::from(0..=10_000))]
     spot: Option<usize>,
 
+    /// Also start so many stable hosts that keep copies, and train nothing [default: as before, or 0]
+    #[arg(long, value_name = "N", value_parser = clap::builder::RangedU64ValueParser::<usize>::from(0..=10_000))]
+    storage_only: Option<usize>,
+
     /// What places the hosts. Servers and etcd stay on this machine [default: as before, or local]
     #[arg(long, value_enum, help_heading = "Many machines")]
     on: Option<Backend>,
@@ -61,6 +65,8 @@ impl Flags {
         let Settings {
             hosts: _,
             spot,
+            storage_only,
+            notice,
             on,
             data_roots,
             archive,
@@ -75,8 +81,13 @@ impl Flags {
             api_name,
             tls,
         } = before;
-        let mut next =
-            Settings { on: self.on.unwrap_or(*on), spot: self.spot.unwrap_or(*spot), ..self.given.clone() };
+        let mut next = Settings {
+            on: self.on.unwrap_or(*on),
+            spot: self.spot.unwrap_or(*spot),
+            storage_only: self.storage_only.unwrap_or(*storage_only),
+            ..self.given.clone()
+        };
+        keep(&mut next.notice, notice, false);
         keep(&mut next.data_roots, data_roots, self.no_data_root);
         keep(&mut next.archive, archive, self.no_archive);
         keep(&mut next.address, address, self.no_address);

@@ -118,8 +118,8 @@ impl Layout {
             let file = presences.join(&id);
             is_absent(&disks.join(&id)) && (are_kept && is_absent(&file) || presence::is_cleared(&file))
         };
-        let training = if self.lifetime == Lifetime::Visit { 0 } else { self.settings.hosts };
-        self.left_out = (training..self.disks).filter(has_no_disk).collect();
+        let wanted = if self.lifetime == Lifetime::Visit { 0 } else { self.settings.stable_hosts() };
+        self.left_out = (wanted..self.disks).filter(has_no_disk).collect();
         if self.left_out.len() == self.disks {
             self.left_out.retain(|index| *index >= self.settings.hosts);
         }
@@ -273,7 +273,7 @@ impl Layout {
         }
         settings.host_disks = settings.host_disks.or_else(|| before.host_disks.clone());
         let outside = settings.host_disks.as_ref().map_or(0, |root| disks_in(&root.join(&self.name)));
-        let disks = self.disks.max(settings.hosts).max(outside).max(disks_in(&folder.presences()));
+        let disks = self.disks.max(settings.stable_hosts()).max(outside).max(disks_in(&folder.presences()));
         let mut next = Self { disks, settings, ..self.with_lifetime(lifetime) };
         next.leave_out_hosts_without_disks(folder);
         next.find_spot_disks(folder);
@@ -325,7 +325,7 @@ impl Layout {
     /// Whether `next` is this cluster with more hosts, or with nothing changed.
     pub fn grows_into(&self, next: &Self) -> bool {
         let [before, after] = [self, next].map(|layout| {
-            let mut settings = Settings { hosts: 0, spot: 0, ..layout.settings.clone() };
+            let mut settings = Settings { hosts: 0, spot: 0, storage_only: 0, ..layout.settings.clone() };
             // Another path to the same file is no change.
             for (_, file) in settings.tls_files_mut() {
                 let given = file.clone();
@@ -340,6 +340,7 @@ impl Layout {
             && self.lifetime == next.lifetime
             && self.settings.spot <= next.settings.spot
             && self.settings.hosts <= next.settings.hosts
+            && self.settings.stable_hosts() <= next.settings.stable_hosts()
             // The supervisor cannot stop a single host on another machine.
             && (self.is_local(Role::Host) || self.promoted_in(next).is_empty())
     }

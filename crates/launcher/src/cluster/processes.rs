@@ -247,6 +247,9 @@ impl Layout {
             argv.value("--python", format!("{name}={}", path.display()));
         }
         argv.switch("--allow-unconfined-code", true);
+        if let Some(seconds) = self.settings.notice {
+            argv.value("--notice", seconds);
+        }
         let is_stable = role == Role::Host;
         argv.switch("--spot", !is_stable);
         argv.switch("--yield-machine", self.settings.host_disks.is_some() && !self.is_local(role));

@@ -121,6 +121,14 @@ pub struct Settings {
     #[arg(skip)]
     pub spot: usize,
 
+    /// How many further stable hosts are started that only store.
+    #[arg(skip)]
+    pub storage_only: usize,
+
+    /// The time that hosts plan with after SIGTERM. Give what your machines really get [default: as before, or 25]
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(..=86_400))]
+    pub notice: Option<u64>,
+
     /// What places the hosts.
     #[arg(skip)]
     pub on: Backend,
@@ -303,6 +311,11 @@ pub struct ApiTlsArgs {
 }
 
 impl Settings {
+    /// How many were asked for, whether they train or not.
+    pub(super) fn stable_hosts(&self) -> usize {
+        self.hosts + self.storage_only
+    }
+
     /// Every TLS file in the settings, with its flag.
     pub fn tls_files_mut(&mut self) -> Vec<(&'static str, &mut PathBuf)> {
         let tls = &mut self.local.etcd_tls;
