@@ -186,27 +186,6 @@ fn a_stable_host_with_a_notice_leaves_no_file_on_spot_hosts_alone() {
 }
 
 #[test]
-fn seventy_notices_in_one_moment_discard_no_finished_step() {
-    let (stable, hosts) = (2, 72);
-    let mut scenario =
-        Scenario { hosts_wanted: hosts, spot_hosts: hosts - stable, save_every: 1000, ..Scenario::clean(0) };
-    (scenario.layout.host_count, scenario.layout.copies) = (hosts, 2);
-    let settings = ["save.keep_every=0", "eval.every=0", "model.layers=1", "model.experts=72", "min_hosts=1"];
-    SIMULATOR.run_script(1, &scenario, &settings, |cluster| {
-        await_hosts(cluster, hosts);
-        let step = cluster.newest_step_begun() + 3;
-        cluster.poll_until("it trains", 10, |it| it.newest_step_begun() >= step);
-        let server = cluster.leader();
-        cluster.disrupt(&[server], Disruption::Freeze);
-        assert!((stable..hosts).all(|host| cluster.take_back(host, NOTICE_MS)));
-        cluster.wait(200);
-        cluster.revive(server);
-        cluster.poll_until("they exit", 10, |it| (stable..hosts).all(|host| it.has_exited(host)));
-        assert!(cluster.committed_step() >= Some(step - 1), "{:?} of {step}", cluster.committed_step());
-    });
-}
-
-#[test]
 fn spot_hosts_that_have_gone_are_forgotten_and_may_come_back() {
     on_a_job(2, 4, 1, |cluster| {
         cluster.disrupt(&[2, 3, 4, 5], Disruption::CutPower);

@@ -22,6 +22,7 @@ and a process that takes no orders sends no heartbeats either. Their senders can
 | A mesh link's messages (262,144) | They are counted for each peer, so more hosts add none. |
 | Acknowledgements of commits (1) | Only one commit is outstanding. |
 
-**Tests.** `seventy_notices_in_one_moment_discard_no_finished_step` in `crates/chaos/tests/spot.rs`, and `no_order_of_a_burst_is_lost`.
+**Tests.** `one_order_tells_a_host_of_all_that_leave_together`, `a_burst_of_orders_ends_no_session` and `no_order_of_a_burst_is_lost`.
+A simulated job on 72 hosts was tried as a test, and was stopped unfinished after three minutes.
 
 **Cost.** A host of protocol 15 hears only of the first leaver in each order. If several leave together during a rolling upgrade, its group may compute some microbatches again.

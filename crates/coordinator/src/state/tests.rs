@@ -190,6 +190,16 @@ fn a_job_keeps_a_host_in_backoff_that_it_needs_for_its_memory() {
 }
 
 #[test]
+fn a_burst_of_orders_ends_no_session() {
+    let state = &mut pool();
+    let (gone, (orders, outbox)) = (join(state, "a", 10), mpsc::unbounded_channel());
+    let session = state.hosts.get_mut(&host("a")).unwrap().session.as_mut().unwrap();
+    session.orders = orders;
+    (0..1000).for_each(|_| session.tell(trimtab_protocol::Order::CallStandbys));
+    assert_eq!((outbox.len(), gone.is_cancelled()), (1000, false));
+}
+
+#[test]
 fn what_a_job_prints_takes_no_room_from_other_reports_and_none_is_lost_in_silence() {
     let (state, generation) = (&mut pool(), GenerationId { job: job(), number: 1 });
     let (gone, (reports, _inbox)) = (join(state, "a", 10), mpsc::channel(1));

@@ -333,3 +333,32 @@ pub(super) struct Wait {
     /// Whether another job needs some of its hosts to recover.
     pub is_needed: bool,
 }
+
+#[cfg(test)]
+mod tests {
+    use trimtab_protocol::vitals::FromHost;
+
+    use super::*;
+    use crate::state::Event;
+    use crate::state::tests::pool;
+
+    #[test]
+    fn one_order_tells_a_host_of_all_that_leave_together() {
+        let state = &mut pool();
+        let (job, hosts) =
+            (state.jobs.keys().next().unwrap().clone(), Vec::from_iter(state.hosts.keys().cloned()));
+        for id in &hosts {
+            state.handle(Event::Heard(id, FromHost::Leaving(Duration::from_secs(25))));
+        }
+        let live = &mut state.job(&job).live;
+        let generation = GenerationId { job: job.clone(), number: 1 };
+        live.wind_down = WindDown { is_urgent: true, ..WindDown::of(generation, hosts[0].clone()) };
+        live.grant.clone_from(&hosts);
+        (0..2).for_each(|_| state.announce_leavers(&job, Instant::now()));
+        let leavers_in = |order: &Order| match order {
+            Order::Tell(_, protocol::Order::HandIn(_, _, others)) => 1 + others.len(),
+            _ => 0,
+        };
+        assert_eq!(Vec::from_iter(state.orders.iter().map(leavers_in)), [3; 3]);
+    }
+}
