@@ -113,6 +113,15 @@ def test_spot_hosts_have_their_notice_and_neither_a_volume_nor_a_budget_nor_a_vo
     assert of["ConfigMap", "lab"]["data"]["hosts"] == "4"
 
 
+def test_a_leader_has_time_to_stop_and_a_spot_pod_fits_its_nodes_shutdown_and_disk():
+    sets = [it for it in render(LEAST | {"spotHosts": {"replicas": 1}}) if it["kind"] == "StatefulSet"]
+    pods = {it["metadata"]["name"]: it["spec"]["template"]["spec"] for it in sets}
+    assert pods["lab-server"]["terminationGracePeriodSeconds"] == 25
+    (spot,) = pods["lab-spot"]["containers"]
+    assert {"--notice=15", "--disk-mib=65536"} <= set(spot["args"])
+    assert spot["resources"]["requests"]["ephemeral-storage"] == "64Gi"
+
+
 def test_the_containers_form_a_pool_that_grows_and_survives_losing_pods(tmp_path):
     if not all(map(shutil.which, ("bwrap", "etcd", "ip", "unshare"))):
         pytest.skip("bubblewrap, etcd, iproute2 and unshare are not all installed")

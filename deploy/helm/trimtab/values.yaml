@@ -37,7 +37,10 @@ spotHosts:
   replicas: 0
   cpus: 8
   memory: 32Gi
-  noticeSeconds: 25
+  # Of the node's own disk, for checkpoints. Each pod requests it.
+  diskGib: 64
+  # No more than a node's shutdown gives its pods, which is 15 s on GKE's spot nodes.
+  noticeSeconds: 15
   nodeSelector: {}
   tolerations: []
 

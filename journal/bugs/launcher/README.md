@@ -50,3 +50,4 @@
 | [WD7](wd7-an-uneven-steps-memory.md) | Hosts of an unevenly placed Slurm step offer too little memory (open). |
 | [No id](a-reload-before-the-reaping.md) | `cluster up` left a process dead that had only just been killed. |
 | [OU1](ou1-a-repeated-sigterm.md) | A repeated SIGTERM ended a host at once. |
+| [Notices](notices-of-other-systems.md) | Kubernetes, Ray, Slurm and the clouds gave notices that hosts missed or misjudged. |

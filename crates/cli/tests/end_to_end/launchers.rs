@@ -535,6 +535,28 @@ fn a_spot_host_whose_ray_worker_is_ended_has_its_work_saved() {
 
 #[test]
 #[ignore = "needs Ray"]
+fn a_host_takes_the_draining_of_its_ray_node_for_a_notice() {
+    let mut workspace = Workspace::new();
+    let _ray = start_ray(&mut workspace);
+    let up = "cluster up --dir pool --hosts 2 --storage-only 2 --on ray --host-disks disks";
+    workspace.run(up);
+    let _node = add_ray_node(&mut workspace, "--num-cpus=1");
+    workspace.run(&format!("{up} --spot 1"));
+    wait_until("the spot host", || workspace.listing("pool").processes.iter().any(|it| it.id == "p0"));
+    let list =
+        "import ray; ray.init(); print(*(it['NodeID'] for it in ray.nodes() if it['Resources']['CPU'] == 1))";
+    let node = workspace.command("python3", "-c").arg(list).output().unwrap().stdout;
+    let node = String::from_utf8(node).unwrap();
+    workspace.check_notice("p0", |_| {
+        let reason = "--reason=DRAIN_NODE_REASON_PREEMPTION --reason-message=test";
+        let drain = format!("drain-node --node-id={} {reason} --deadline-remaining-seconds=600", node.trim());
+        assert!(workspace.command("ray", &drain).status().unwrap().success());
+    });
+    workspace.run("cluster down --dir pool");
+}
+
+#[test]
+#[ignore = "needs Ray"]
 fn a_pool_on_ray_starts_without_a_machine_that_is_gone() {
     let mut workspace = Workspace::new();
     let _ray = start_ray(&mut workspace);

@@ -101,8 +101,8 @@ spec:
       labels:
         {{- include "trimtab.selector" $role | nindent 8 }}
     spec:
-      # Every process may be killed at any moment. Only a host gains by a notice.
-      terminationGracePeriodSeconds: {{ add 5 ($values.noticeSeconds | default 0) }}
+      # Every process may be killed at any moment. A host gains by its notice, and a leader needs up to 20 s to have steps saved.
+      terminationGracePeriodSeconds: {{ add 5 (eq (last $role) "server" | ternary 20 ($values.noticeSeconds | default 0)) }}
       enableServiceLinks: false
       automountServiceAccountToken: false
       {{- with $.Values.serviceAccountName }}

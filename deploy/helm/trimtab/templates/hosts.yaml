@@ -35,6 +35,9 @@
             - --notice={{ $hosts.noticeSeconds }}
             {{- if $isSpot }}
             - --spot
+            {{- if not (regexMatch "--disk-mib" (join " " $hosts.extraArgs)) }}
+            - --disk-mib={{ mul 1024 $hosts.diskGib }}
+            {{- end }}
             {{- end }}
             {{- if not .Values.encrypt }}
             - --no-encrypt
@@ -46,7 +49,13 @@
             - { name: peers, containerPort: 7402 }
           # No limit on processor time, since throttling would delay heartbeats too.
           resources:
-            requests: { cpu: {{ quote $hosts.cpus }}, memory: {{ $hosts.memory }} }
+            requests:
+              cpu: {{ quote $hosts.cpus }}
+              memory: {{ $hosts.memory }}
+              {{- if $isSpot }}
+              # No limit either, since a pod that passes one is evicted without notice.
+              ephemeral-storage: {{ $hosts.diskGib }}Gi
+              {{- end }}
             limits: { memory: {{ $hosts.memory }} }
           readinessProbe:
             tcpSocket: { port: peers }

@@ -197,7 +197,7 @@ impl Launcher {
         let mut children: Vec<_> = self.children.iter().collect();
         children.sort_by_key(|(_, (id, _))| Role::Host.has(id) || Role::Spot.has(id));
         children.into_iter().for_each(|(&pid, &(_, stop))| signal(pid, stop));
-        self.ray = None;
+        self.ray.take().into_iter().for_each(Ray::stop);
         let outcome = sweep(&self.folder, &self.layout);
         let deadline = Instant::now() + STOP_TIMEOUT;
         // An error means that no child is left.

@@ -66,6 +66,11 @@ impl Ray {
         Ok(())
     }
 
+    /// Kills the hosts. With a notice, each would wait for a leader until that has run out.
+    pub fn stop(mut self) {
+        let _ = self.requests.write_all(b"null\n");
+    }
+
     /// The hosts that have ended since the last call: all of them, if the driver has.
     pub fn ended(&mut self) -> Vec<(String, Ending)> {
         let mut ended = Vec::new();

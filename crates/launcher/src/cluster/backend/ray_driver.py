@@ -1,12 +1,14 @@
 """Runs trimtab hosts as Ray tasks, for ray.rs.
 
 Reads one request a line: {"id", "argv", "log", "cpus", "machine"}. Writes [id, exit status] when a host ends.
+The request `null` kills every host, and ends the driver. Any other end of the driver is their notice.
 With the argument `machines`, it only prints the name of each machine that is up.
 """
 
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import sys
 
@@ -14,6 +16,17 @@ import ray
 from ray.util.scheduling_strategies import In, NodeAffinitySchedulingStrategy, NodeLabelSchedulingStrategy
 
 MARKET_LABEL = "ray.io/market-type"
+DRAINING_POLL_S = 1
+KILLS_AWAITED_S = 10
+tasks = {}
+
+
+def is_draining(node_id):
+    """Ray only marks a node that is about to be preempted. Its own libraries ask in this way, for want of a public one."""
+    try:
+        return node_id in ray._private.state.state.get_draining_nodes()
+    except (AttributeError, ray.exceptions.RayError):
+        return False
 
 
 @ray.remote(max_retries=0)  # Whether to restart is the supervisor's decision.
@@ -33,7 +46,15 @@ def host(argv, log, cpus):
             stderr=output,
             start_new_session=True,
         )
-        return shell.wait()
+    try:
+        while True:
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                return shell.wait(DRAINING_POLL_S)
+            if is_draining(node_id):
+                shell.stdin.close()
+    except KeyboardInterrupt:
+        os.killpg(shell.pid, signal.SIGKILL)
+        raise
 
 
 def report(host_id, status):
@@ -65,7 +86,8 @@ def submit(request):
         # The first spot node may join while the host waits. Versions of Ray without selectors refuse the option.
         with contextlib.suppress(ValueError):
             task = host.options(**options, label_selector={MARKET_LABEL: "!spot"})
-    outcome = task.remote(request["argv"], request["log"], request["cpus"]).future()
+    tasks[request["id"]] = task.remote(request["argv"], request["log"], request["cpus"])
+    outcome = tasks[request["id"]].future()
 
     def ended(_):
         if outcome.exception():
@@ -79,5 +101,10 @@ ray.init(address=os.environ.get("RAY_ADDRESS", "auto"), log_to_driver=False)
 if sys.argv[1:] == ["machines"]:
     print(*(node["NodeManagerHostname"] for node in ray.nodes() if node["Alive"]), sep="\n")
     sys.exit()
-for line in sys.stdin:
-    submit(json.loads(line))
+for request in map(json.loads, sys.stdin):
+    if request is None:
+        for task in tasks.values():
+            ray.cancel(task)
+        ray.wait(list(tasks.values()), num_returns=len(tasks), timeout=KILLS_AWAITED_S)
+        break
+    submit(request)

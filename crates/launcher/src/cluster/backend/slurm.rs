@@ -57,9 +57,12 @@ pub fn is_up(nodes: &str, machine: &str) -> bool {
 
 /// Cancels the cluster's jobs, whether they run or wait.
 pub fn cancel(layout: &Layout) {
-    let outcome =
-        Command::new("scancel").arg(format!("--name={}", layout.name)).stdout(Stdio::null()).status();
-    if let Err(error) = outcome {
-        tracing::warn!("cannot run scancel: {error}");
+    // Cancelling alone is a notice, for all of which a host would wait for a leader.
+    for flags in [&["--state=RUNNING", "--signal=INT"][..], &[]] {
+        let mut scancel = Command::new("scancel");
+        scancel.arg(format!("--name={}", layout.name)).args(flags).stdout(Stdio::null());
+        if let Err(error) = scancel.status() {
+            return tracing::warn!("cannot run scancel: {error}");
+        }
     }
 }
