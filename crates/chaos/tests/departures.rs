@@ -798,3 +798,35 @@ fn a_server_that_is_away_for_most_of_a_notice_costs_no_hand_over() {
         assert!(fewest_copies(cluster, "job", &[0, 1]) > 0, "the job is lost");
     });
 }
+
+fn restart_and_await_readiness(cluster: &mut Scripted<'_>, host: Node) {
+    cluster.readiness.insert(host, Default::default());
+    cluster.revive(host);
+    cluster.poll_until("it is ready", 10, |it| it.readiness[&host].initialized());
+}
+
+#[test]
+fn a_host_that_returns_empty_is_ready_once_the_copies_are_back() {
+    on_a_large_state(20, |cluster, link| {
+        pause(cluster, "job");
+        slow_down(cluster, &[1], link);
+        destroy(cluster, &[0]);
+        restart_and_await_readiness(cluster, 0);
+        assert_eq!(fewest_copies(cluster, "job", &[]), 2);
+    });
+}
+
+#[test]
+fn copies_that_cannot_be_made_keep_no_host_from_being_ready() {
+    on_a_job(1, &pool(5, 0, 2), &[], |cluster| {
+        cluster.disrupt(&[0], Disruption::Kill);
+        restart_and_await_readiness(cluster, 0);
+        pause(cluster, "job");
+        let pair = holders(cluster, "job", &[]).swap_remove(0);
+        cluster.disrupt(&pair, Disruption::Kill);
+        cluster.wait(10_000);
+        let other = (0..5).find(|host| !pair.contains(host)).unwrap();
+        cluster.disrupt(&[other], Disruption::Kill);
+        restart_and_await_readiness(cluster, other);
+    });
+}

@@ -41,7 +41,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::select_all};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{mpsc, watch},
+    sync::{SetOnce, mpsc, watch},
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
@@ -52,6 +52,7 @@ use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender
 
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::roster::{Orders, Rosters};
+use trimtab_protocol::vitals::FromHost;
 use trimtab_protocol::{
     GenerationId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report,
 };
@@ -76,6 +77,7 @@ const CALL_STANDBYS_FOR: Duration = Duration::from_secs(5);
 const LEADER_AWAITED_WITH_NOTICE: Duration = Duration::from_secs(10);
 /// After this long without a leader, a generation gives its memory back.
 const LEADERLESS_WORK_MAX: Duration = Duration::from_secs(600);
+const READINESS_PROTOCOL: u32 = 16;
 
 /// What a host is built from.
 pub struct HostConfig {
@@ -97,14 +99,16 @@ pub struct HostConfig {
 
 /// Runs a host on `acceptor`, which `config.info` advertises, until the future is dropped.
 pub async fn serve(config: HostConfig, acceptor: Acceptor) {
-    serve_until_notice(config, acceptor, std::future::pending().boxed()).await;
+    serve_until_notice(config, acceptor, std::future::pending().boxed(), None).await;
 }
 
 /// Like [`serve`], but when `notice` yields a time, the host hands over, within that time if it can, and returns.
+/// It sets `is_ready` once it has joined, and the copies that were missing then have been made.
 pub async fn serve_until_notice(
     config: HostConfig,
     acceptor: Acceptor,
     notice: futures::future::BoxFuture<'static, Duration>,
+    is_ready: Option<&SetOnce<()>>,
 ) {
     let exits_at = notice.map(|notice| Instant::now() + notice).shared();
     let HostConfig { info, servers, endpoint, disk, machine, python, job_program } = config;
@@ -144,11 +148,17 @@ pub async fn serve_until_notice(
                     connect_until_accepted(endpoint, server, hello).await
                 })
             });
-            let ((sender, receiver), leader, _) = tokio::select! {
+            let ((mut sender, receiver), leader, _) = tokio::select! {
                 biased;
                 accepted = select_all(calls) => accepted,
                 () = work_without_leader(&mut supervisor, last_work, &blob_store, exits_at.clone()) => return,
             };
+            match is_ready.filter(|it| !it.initialized()) {
+                // Waiting for a leader that cannot answer would hold up the upgrade that replaces it.
+                Some(is_ready) if sender.protocol() < READINESS_PROTOCOL => _ = is_ready.set(()),
+                Some(_) => _ = sender.send(&FromHost::AwaitsRepair, Bytes::new()).await,
+                None => {}
+            }
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             let (roll_call, hello) = (
                 watch::Sender::new(Instant::now()),
@@ -161,7 +171,7 @@ pub async fn serve_until_notice(
             tokio::select! {
                 biased;
                 () = send_with_pulses(sender, outbox, info.heartbeat_timeout, (&disk_meter, endpoint), free_bytes, exits_at.clone()) => {}
-                may_leave = follow_orders(&mut supervisor, Orders::new(receiver, rosters.clone()), reports, last_work, &roll_call) => if may_leave { return },
+                may_leave = follow_orders(&mut supervisor, Orders::new(receiver, rosters.clone()), reports, last_work, &roll_call, is_ready) => if may_leave { return },
                 _ = async { select_all(calls).await }, if servers.len() > 1 => deposed = Some(leader),
             }
             last_work.lock().lose_leader();
@@ -345,6 +355,7 @@ async fn follow_orders(
     reports: mpsc::Sender<(GenerationId, Report)>,
     last_work: &Mutex<LastWork>,
     roll_call: &watch::Sender<Instant>,
+    is_ready: Option<&SetOnce<()>>,
 ) -> bool {
     loop {
         tokio::select! {
@@ -356,6 +367,7 @@ async fn follow_orders(
                     tracing::debug!(target: "hand_over", may_leave = true);
                     return true;
                 }
+                Some(Ok(Order::Ready)) => _ = is_ready.map(|it| it.set(())),
                 Some(Ok(Order::CallStandbys)) => _ = roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR),
                 Some(Ok(Order::Adopt(id, saved_step))) => {
                     let Some(repeated) = last_work.lock().adopt(&id, saved_step) else { return false };

@@ -118,6 +118,11 @@ impl Sender {
     /// See [`Self::send_paced`].
     pub const HALT: Duration = Duration::from_secs(1);
 
+    /// The newest that both ends speak.
+    pub fn protocol(&self) -> u32 {
+        self.protocol
+    }
+
     /// Sets how long a send may go without transferring a byte. `None` disables the timeout.
     pub fn set_timeout(&mut self, timeout: Option<Duration>) {
         self.timeout = timeout;

@@ -77,8 +77,10 @@ pub struct Vitals {
 pub enum FromHost {
     Pulse(Pulse),
     Report(GenerationId, Report),
-    /// It has been given notice, and exits within this time.
+    /// It has been given notice, and may be killed after this time.
     Leaving(Duration),
+    /// It asks for [`Order::Ready`](crate::Order::Ready). Not for a leader before protocol 16.
+    AwaitsRepair,
 }
 
 /// What is said of a host that has been starting Python for long.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use rustix::thread::{CpuSet, sched_setaffinity};
+use tokio::sync::SetOnce;
 use trimtab_checkpoint::files::{BlobStore, FileId, FolderWatch, ForeignWrite, LocalDisk, Owner, Peer};
 use trimtab_host as host;
 use trimtab_host::{HostConfig, Machine, PythonConfig};
@@ -25,6 +26,7 @@ use crate::process::{cgroup, memory};
 const MISSING_FOLDER_POLL: Duration = Duration::from_millis(20);
 /// How often a host without a watch looks for files that it has not synced.
 const UNWATCHED_POLL: Duration = Duration::from_millis(250);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -51,6 +53,11 @@ pub struct Args {
     /// After SIGTERM, plan to have finished work saved and last copies handed over within this time. Only last copies keep it longer. SIGINT ends it at once
     #[arg(long, value_name = "SECONDS", default_value_t = 25, value_parser = clap::value_parser!(u64).range(..=86_400))]
     notice: u64,
+    /// Accept connections here once this host has joined and missing copies have been made, for a readiness probe
+    // It lets Kubernetes' disruption budget wait for repair. There is no gain to measure. It is off because only such a probe
+    // needs the port, and the chart turns it on. See journal/decisions/launcher/readiness.md.
+    #[arg(long, value_name = "HOST:PORT", value_parser = host_and_port)]
+    ready_listen: Option<String>,
     /// Threads to train on [default: one for each core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
@@ -193,12 +200,29 @@ async fn serve(args: Args) -> Outcome {
         interruption.await;
     };
     let notice = Box::pin(async { notice.await.unwrap_or_default() });
+    let is_ready = SetOnce::new();
+    let asked = args.ready_listen.as_ref().map(|_| &is_ready);
     tokio::select! {
-        () = host::serve_until_notice(config, acceptor, notice) => Ok(()),
+        () = host::serve_until_notice(config, acceptor, notice, asked) => Ok(()),
+        outcome = answer_probes(args.ready_listen.as_deref(), &is_ready) => outcome,
         () = interrupted => Ok(()),
         outcome = keep_folder(identity, sync) => outcome,
         // An account has as few as 128 inotify instances, which the hosts of a crowded machine must not use up.
         never = on_foreign_writes(&args.daemon.dir, &files, args.nice == 0, sync) => match never {},
+    }
+}
+
+/// A probe only connects, so each connection is closed at once.
+async fn answer_probes(address: Option<&str>, is_ready: &SetOnce<()>) -> Outcome {
+    let Some(address) = address else { return std::future::pending().await };
+    is_ready.wait().await;
+    let listener = tokio::net::TcpListener::bind(address).await;
+    let listener =
+        listener.with_context(|| format!("cannot listen on --ready-listen {address}")).bad_input()?;
+    loop {
+        if listener.accept().await.is_err() {
+            tokio::time::sleep(ACCEPT_RETRY).await;
+        }
     }
 }
 

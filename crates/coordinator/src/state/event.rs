@@ -135,6 +135,8 @@ pub(crate) enum Event<'a> {
     RepairBegins,
     /// A repair pass has ended, and no file depends on these hosts.
     Repaired(&'a BTreeSet<HostId>),
+    /// The pass that began at this time has left missing copies of these jobs in the queue.
+    JobsInRepair(BTreeSet<JobId>, Instant),
 
     // From clients.
     Drain {
@@ -254,6 +256,7 @@ impl State {
                 self.draining_all_pass = self.hosts.keys().filter(is_unused).cloned().collect();
             }
             Event::Repaired(unneeded) => self.mark_drained(unneeded),
+            Event::JobsInRepair(jobs, began_at) => self.note_jobs_in_repair(&jobs, began_at),
 
             Event::Drain { host, draining, now_ms } => self.drain(host, draining, now_ms),
             Event::Forget(host) => {

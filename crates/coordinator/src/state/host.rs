@@ -16,6 +16,7 @@ use crate::inventory::Inventory;
 use crate::state::departures::Notice;
 use crate::state::health::Pulses;
 use crate::state::health::backoff::Backoff;
+use crate::state::readiness::AwaitedRepair;
 use crate::state::{Order, State};
 
 #[derive(Default)]
@@ -89,6 +90,8 @@ pub(crate) struct Session {
     pub generation: Option<(GenerationId, mpsc::Sender<(HostId, Report)>)>,
     pub orders: mpsc::UnboundedSender<protocol::roster::ToHost>,
     pub notice: Option<Notice>,
+    /// From its question until it is told that it is ready.
+    pub awaits_repair: Option<AwaitedRepair>,
     /// What it was working on when it connected, until that is stopped or adopted.
     pub running: Option<Running>,
     /// Until when its previous leader may still count it as a follower.
@@ -169,6 +172,10 @@ impl State {
                 tracing::info!(host = %id, "leaving within {within:.0?}");
                 host.session.iter_mut().for_each(|session| session.notice = Some(Notice::of(within)));
                 self.order([Order::Announce, Order::Repair]);
+            }
+            FromHost::AwaitsRepair => {
+                host.session.iter_mut().for_each(|it| it.awaits_repair = Some(AwaitedRepair::begin()));
+                self.order([Order::Repair]);
             }
             FromHost::Report(generation, Report::Ready(mesh_id, outcome)) => {
                 self.note_readiness(&generation.job, id, mesh_id, outcome)

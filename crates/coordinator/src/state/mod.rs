@@ -16,6 +16,7 @@ mod job;
 pub(crate) mod jobs;
 pub(crate) mod lacked;
 mod order;
+mod readiness;
 pub(crate) mod register;
 pub(crate) mod repair;
 #[cfg(test)]

@@ -41,6 +41,7 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
         generation: None,
         orders,
         notice: None,
+        awaits_repair: None,
         running: None,
         counted_elsewhere_until: Instant::now(),
     };

@@ -141,7 +141,12 @@ impl Generations {
                 lot.open.hand_in_before(Instant::now() + *time_left);
             }
             Order::Repaired(id) => _ = self.current(&id)?.is_repaired.send_replace(true),
-            Order::Stop(_) | Order::Interrupt(_) | Order::Adopt(..) | Order::CallStandbys | Order::Leave => {}
+            Order::Stop(_)
+            | Order::Interrupt(_)
+            | Order::Adopt(..)
+            | Order::CallStandbys
+            | Order::Leave
+            | Order::Ready => {}
         }
         Some(())
     }

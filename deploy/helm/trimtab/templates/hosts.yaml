@@ -30,6 +30,7 @@
             - --servers={{ include "trimtab.pods" (list . "server" .Values.servers.replicas "%s.%s:7401") }}
             # An address and not a name, since DNS may give a restarted pod's old one for a while.
             - --listen=$(POD_IP):7402
+            - --ready-listen=$(POD_IP):7403
             - --rack=$(NODE_NAME)
             - --threads={{ $hosts.cpus }}
             - --notice={{ $hosts.noticeSeconds }}
@@ -47,6 +48,7 @@
             {{- end }}
           ports:
             - { name: peers, containerPort: 7402 }
+            - { name: ready, containerPort: 7403 }
           # No limit on processor time, since throttling would delay heartbeats too.
           resources:
             requests:
@@ -57,8 +59,9 @@
               ephemeral-storage: {{ $hosts.diskGib }}Gi
               {{- end }}
             limits: { memory: {{ $hosts.memory }} }
+          # It opens once missing copies have been made again, so the disruption budget waits for that.
           readinessProbe:
-            tcpSocket: { port: peers }
+            tcpSocket: { port: ready }
           livenessProbe:
             tcpSocket: { port: peers }
             timeoutSeconds: 5

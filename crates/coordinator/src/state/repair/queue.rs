@@ -239,6 +239,14 @@ impl<Work> RepairQueue<Work> {
         self.jobs.keys().any(|job| self.most_pressing(job).is_some())
     }
 
+    /// Those with a missing copy that is being made, or is to be tried again.
+    pub fn jobs_in_repair(&self) -> BTreeSet<JobId> {
+        let lacks_a_copy = |(id, job): &(&JobId, &JobQueue)| {
+            self.most_pressing(id).is_some_and(|it| it != Urgency::WholeForm) || !job.failures.is_empty()
+        };
+        self.jobs.iter().filter(lacks_a_copy).map(|(id, _)| id.clone()).collect()
+    }
+
     fn note_destination(&mut self, files: &[FileId], hosts: &[HostId], ended_at: Option<Instant>) {
         let destination = |file: &FileId| (file.clone(), Destination { hosts: hosts.to_vec(), ended_at });
         self.destinations.extend(files.iter().map(destination));

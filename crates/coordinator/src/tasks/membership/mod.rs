@@ -95,6 +95,7 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
         generation: None,
         orders,
         notice: None,
+        awaits_repair: None,
         running,
     };
     tracing::debug!(host = %id, "joined");
