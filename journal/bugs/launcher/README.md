@@ -46,7 +46,7 @@
 | [CA3, CA7](ca3-ca7-a-host-away-from-its-disk.md) | On Slurm, a host did not return to the machine with its disk. |
 | [CA4](ca4-the-memory-of-a-slurm-step.md) | A host on Slurm offered the whole machine's memory. |
 | [CA11](ca11-a-spot-host-takes-a-stable-hosts-room.md) | On Slurm, a waiting spot host took a restarting stable host's machine. |
-| [WD6](wd6-a-step-keeps-a-stable-hosts-room.md) | A Slurm step of spot hosts keeps a stable host's room (open). |
+| [WD6](wd6-a-step-keeps-a-stable-hosts-room.md) | A Slurm step of spot hosts kept a stable host's room. |
 | [WD7](wd7-an-uneven-steps-memory.md) | Hosts of an unevenly placed Slurm step offer too little memory (open). |
 | [No id](a-reload-before-the-reaping.md) | `cluster up` left a process dead that had only just been killed. |
 | [OU1](ou1-a-repeated-sigterm.md) | A repeated SIGTERM ended a host at once. |

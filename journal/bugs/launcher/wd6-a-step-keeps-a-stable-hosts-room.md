@@ -1,4 +1,4 @@
-# WD6. A Slurm step of spot hosts keeps a stable host's room (open)
+# WD6. A Slurm step of spot hosts keeps a stable host's room
 
 **Found by** an independent tester of the fixes of the pool, a model.
 
@@ -6,8 +6,11 @@
 
 **Cause.** The spot host leaves the machine, but its task keeps its cores until the whole step ends.
 
-**Fix.** None yet. Giving the whole step its notice when one host yields is untried.
+**Fix.** Once a host that is bound to a machine has waited 20 s for Slurm, every step that has given a host back gets a notice. Its hosts hand over, and are queued again.
+The notice is a line on the input of `srun`, which reaches every task. `srun` turns SIGTERM into SIGKILL, and `scancel` needs the step's number.
 
-**Test.** None yet.
+**Not chosen.** A task could end its step whenever its host yields. But a stable host that keeps failing by itself would then keep 63 sound hosts from running.
 
-**Cost.** None was measured.
+**Test.** `a_step_of_spot_hosts_gives_up_the_room_that_a_stable_host_waits_for`, on Slurm.
+
+**Cost.** The stable host waits about 35 s. The supervisor does not know where the idle cores are, so a step may be ended for a host that waits elsewhere, as for a machine that is down.

@@ -272,6 +272,26 @@ fn one_slurm_step_starts_several_hosts_restarts_each_and_passes_on_its_notice() 
     assert_eq!(workspace.survivors("pool"), [0; 0]);
 }
 
+#[test]
+#[ignore = "needs Slurm"]
+fn a_step_of_spot_hosts_gives_up_the_room_that_a_stable_host_waits_for() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
+    workspace
+        .run("cluster up --dir pool --hosts 1 --spot 3 --on slurm --host-disks disks --hosts-per-step 8");
+    wait_until("the spot hosts", || workspace.listing("pool").processes.len() == 5);
+    let _other_job = Daemon::start(&workspace, "srun", "--job-name=other sleep 600");
+    let other_job = || output(&workspace, "squeue", "--noheader --name=other --format=%T");
+    wait_until("it is queued", || other_job().contains("PENDING"));
+
+    let [stable, spot] = ["h0", "p0"].map(|id| workspace.process("pool", id));
+    stable.kill();
+    wait_until("it has the stable host's room", || other_job().contains("RUNNING"));
+    spot.kill();
+    workspace.successor("pool", &stable);
+    workspace.run("cluster down --dir pool");
+}
+
 /// A stand-in for Slurm that is slow to place a host on a named machine, and notes each host in `placed`.
 fn imitate_slurm(workspace: &mut Workspace) {
     let srun = format!(

@@ -7,7 +7,7 @@ mod slurm;
 pub(super) mod step;
 
 use std::collections::{BTreeMap, HashMap};
-use std::process::{Command, Stdio};
+use std::process::{ChildStdin, Command, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
@@ -30,6 +30,8 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A leader gives up sooner by itself.
 pub(super) const SAVE_TIMEOUT: Duration = Duration::from_secs(25);
 const ASK_TIMEOUT: Duration = Duration::from_secs(60);
+/// Longer than Slurm takes to place a host for which there is room.
+const ROOM_AWAITED_MAX: Duration = Duration::from_secs(20);
 
 /// How a process ended. None ends because its work is done, whatever its status: `srun` exits with 0 when its node fails.
 #[derive(Debug, PartialEq)]
@@ -73,6 +75,9 @@ pub struct Launcher {
     unsent: BTreeMap<(bool, Option<String>), Vec<Process>>,
     /// The children that stand for several hosts.
     steps: HashMap<u32, Step>,
+    /// Since when Slurm has had each host that is bound to a machine, until it is seen to run or ends.
+    unplaced: HashMap<String, Instant>,
+    looked_at: Instant,
     ray: Option<Ray>,
 }
 
@@ -80,8 +85,19 @@ impl Launcher {
     pub fn new(folder: Folder, layout: Layout, threads: usize) -> io::Result<Self> {
         // An etcd whose `trimtab etcd` was killed becomes our child, and so leaves no zombie.
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-        let (children, pins, unsent, steps) = Default::default();
-        Ok(Self { folder, layout, threads, children, pins, unsent, steps, ray: None })
+        let (children, pins, unsent, steps, unplaced) = Default::default();
+        Ok(Self {
+            folder,
+            layout,
+            threads,
+            children,
+            pins,
+            unsent,
+            steps,
+            unplaced,
+            looked_at: Instant::now(),
+            ray: None,
+        })
     }
 
     /// Starts a process, and gives its pid if that is known yet.
@@ -94,7 +110,8 @@ impl Launcher {
                 if self.layout.lifetime != Lifetime::UntilDown {
                     parent_watch::tie(&mut command);
                 }
-                self.spawn(&process.id, command.args(&process.argv[1..]), Signal::KILL).map(Some)
+                command.args(&process.argv[1..]).stdin(Stdio::null());
+                self.spawn(&process.id, &mut command, Signal::KILL).map(|(pid, _)| Some(pid))
             }
             Backend::Slurm => {
                 self.folder.open_log(&process.id)?;
@@ -102,6 +119,7 @@ impl Launcher {
                     .entry((process.role == Role::Spot, pin.clone()))
                     .or_default()
                     .push(process.clone());
+                self.unplaced.extend(pin.as_ref().map(|_| (process.id.clone(), Instant::now())));
                 self.pins.remove(&process.id);
                 self.pins.extend(pin.map(|machine| (process.id.clone(), machine)));
                 Ok(None)
@@ -124,8 +142,11 @@ impl Launcher {
             for hosts in hosts.chunks(size) {
                 let mut srun =
                     slurm::srun(&self.layout, &self.folder, hosts, self.threads, machine.as_deref());
+                srun.stdin(if hosts.len() > 1 { Stdio::piped() } else { Stdio::null() });
                 match self.spawn(&hosts[0].id, &mut srun, Signal::TERM) {
-                    Ok(pid) => self.steps.extend((hosts.len() > 1).then(|| (pid, Step::of(hosts)))),
+                    Ok((pid, input)) => {
+                        self.steps.extend((hosts.len() > 1).then(|| (pid, Step::of(hosts, input))))
+                    }
                     Err(error) => {
                         tracing::error!("cannot start {}: {error}", hosts[0].id);
                         failed.extend(hosts.iter().map(|host| (host.id.clone(), Ending::Failed(1))));
@@ -162,11 +183,28 @@ impl Launcher {
         }
     }
 
-    fn spawn(&mut self, id: &str, command: &mut Command, stop: Signal) -> io::Result<u32> {
+    fn spawn(
+        &mut self,
+        id: &str,
+        command: &mut Command,
+        stop: Signal,
+    ) -> io::Result<(u32, Option<ChildStdin>)> {
         let log = self.folder.open_log(id)?;
-        let pid = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn()?.id();
-        self.children.insert(pid, (id.to_owned(), stop));
-        Ok(pid)
+        let mut child = command.stdout(log.try_clone()?).stderr(log).spawn()?;
+        self.children.insert(child.id(), (id.to_owned(), stop));
+        Ok((child.id(), child.stdin.take()))
+    }
+
+    /// A task that has left its machine to a stable host keeps its cores there until its whole step ends.
+    fn free_idle_cores(&mut self) {
+        if self.looked_at.elapsed() < step::LOOK_EVERY {
+            return;
+        }
+        self.looked_at = Instant::now();
+        self.unplaced.retain(|id, _| !step::runs(&self.folder, id));
+        if self.unplaced.values().any(|since| since.elapsed() > ROOM_AWAITED_MAX) {
+            self.steps.values_mut().filter(|step| step.has_idle_cores).for_each(Step::give_notice);
+        }
     }
 
     /// The ids of the processes that have ended since the last call.
@@ -188,6 +226,8 @@ impl Launcher {
             }
             ended.extend(lost.into_iter().map(|id| (id, Ending::Killed)));
         }
+        ended.iter().for_each(|(id, _)| _ = self.unplaced.remove(id));
+        self.free_idle_cores();
         ended
     }
 

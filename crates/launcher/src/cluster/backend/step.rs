@@ -2,16 +2,19 @@
 //!
 //! Invariants:
 //! - A task keeps its cores until the whole step ends, so it restarts its host itself.
+//! - A line on the step's input is a notice for all its hosts. A signal to `srun` would kill them.
 //! - A host that stays away from a step that has begun is given back to the supervisor. Its presence file keeps it from running twice.
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::{self, Read, Write};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{ChildStdin, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 
 use super::Ending;
 use crate::cluster::folder::Folder;
@@ -21,7 +24,7 @@ use crate::failure::{BadInput, Failure, Outcome};
 use crate::process::{parent_watch, presence};
 
 const RESTART_DELAY: Duration = Duration::from_secs(1);
-const LOOK_EVERY: Duration = Duration::from_secs(2);
+pub(super) const LOOK_EVERY: Duration = Duration::from_secs(2);
 const AWAY_MAX: Duration = Duration::from_secs(30);
 
 /// What one task does.
@@ -54,7 +57,14 @@ pub async fn run_task(tasks: &[String], memory_bytes: u64) -> Outcome {
     let (program, arguments) =
         argv.split_first().ok_or_else(|| Failure::bad_input("the task has no command"))?;
     let neighbours = std::env::var("SLURM_GTIDS").map_or(1, |ranks| ranks.split(',').count());
-    let mut notice = signal(SignalKind::terminate())?;
+    let (mut terminate, (line_arrives, line)) = (signal(SignalKind::terminate())?, oneshot::channel());
+    std::thread::spawn(move || io::stdin().read_exact(&mut [0]).map(|()| line_arrives.send(())));
+    let mut notice = std::pin::pin!(async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            Ok(()) = line => {}
+        }
+    });
     loop {
         let (mut command, log) = (Command::new(program), File::options().append(true).open(&log)?);
         parent_watch::tie(&mut command)
@@ -73,7 +83,7 @@ pub async fn run_task(tasks: &[String], memory_bytes: u64) -> Outcome {
         };
         tokio::select! {
             biased;
-            _ = notice.recv() => {
+            () = &mut notice => {
                 drop(input);
                 return Ok(host.wait().await.map(drop)?);
             }
@@ -92,20 +102,32 @@ pub(super) struct Step {
     seen_at: BTreeMap<String, Instant>,
     looked_at: Instant,
     pub has_begun: bool,
+    /// Whether it keeps the cores of a host that it has given back.
+    pub has_idle_cores: bool,
+    input: Option<ChildStdin>,
 }
 
 impl Step {
-    pub fn of(hosts: &[Process]) -> Self {
+    pub fn of(hosts: &[Process], input: Option<ChildStdin>) -> Self {
         let now = Instant::now();
         Self {
             seen_at: hosts.iter().map(|host| (host.id.clone(), now)).collect(),
             looked_at: now,
             has_begun: false,
+            has_idle_cores: false,
+            input,
         }
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = &String> {
         self.seen_at.keys()
+    }
+
+    pub fn give_notice(&mut self) {
+        if let Some(mut input) = self.input.take() {
+            tracing::warn!("ending a step whose idle cores a stable host may be waiting for");
+            let _ = input.write_all(b"\n");
+        }
     }
 
     /// Removes the hosts that have stayed away, and returns them.
@@ -125,6 +147,7 @@ impl Step {
         let (lost, kept) =
             std::mem::take(&mut self.seen_at).into_iter().partition(|(_, at)| now > *at + AWAY_MAX);
         self.seen_at = kept;
+        self.has_idle_cores |= !BTreeMap::is_empty(&lost);
         BTreeMap::into_keys(lost).collect()
     }
 }
@@ -143,7 +166,7 @@ mod tests {
         let mut step = Step {
             seen_at: ["a", "b"].map(|id| (id.into(), start)).into(),
             looked_at: start,
-            has_begun: false,
+            ..Step::of(&[], None)
         };
         let mut lost =
             |at_s, running| step.take_lost(start + Duration::from_secs(at_s), |id| id == running).concat();
