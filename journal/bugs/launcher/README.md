@@ -47,7 +47,7 @@
 | [CA4](ca4-the-memory-of-a-slurm-step.md) | A host on Slurm offered the whole machine's memory. |
 | [CA11](ca11-a-spot-host-takes-a-stable-hosts-room.md) | On Slurm, a waiting spot host took a restarting stable host's machine. |
 | [WD6](wd6-a-step-keeps-a-stable-hosts-room.md) | A Slurm step of spot hosts kept a stable host's room. |
-| [WD7](wd7-an-uneven-steps-memory.md) | Hosts of an unevenly placed Slurm step offer too little memory (open). |
 | [No id](a-reload-before-the-reaping.md) | `cluster up` left a process dead that had only just been killed. |
+| [WD7](wd7-an-uneven-steps-memory.md) | Hosts of an unevenly placed Slurm step offered too little memory. |
 | [OU1](ou1-a-repeated-sigterm.md) | A repeated SIGTERM ended a host at once. |
 | [Notices](notices-of-other-systems.md) | Kubernetes, Ray, Slurm and the clouds gave notices that hosts missed or misjudged. |

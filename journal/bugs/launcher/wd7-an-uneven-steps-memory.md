@@ -1,4 +1,4 @@
-# WD7. Hosts of an unevenly placed Slurm step offer too little memory (open)
+# WD7. Hosts of an unevenly placed Slurm step offer too little memory
 
 **Found by** an independent tester of the fixes of the pool, a model.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `scontrol` gives only the step's total, and the fix of CA4 takes the smaller of its shares by nodes and by processors.
 
-**Fix.** None yet.
+**Fix.** If the step's total is its processors times `SLURM_MEM_PER_CPU`, it is divided by processors. Otherwise the smaller share still holds.
 
-**Test.** `the_larger_node_of_an_uneven_slurm_step_has_the_memory_of_all_its_processors`, an expected failure.
+**Test.** `the_larger_node_of_an_uneven_slurm_step_has_the_memory_of_all_its_processors`. No Slurm with two nodes was run.
 
-**Cost.** None was measured.
+**Cost.** A step whose own `--mem` happens to add up to that total is misread. Its host still keeps within the allocation, and within any cgroup.

@@ -6,4 +6,4 @@
 | [launching](launching.md) | A supervisor of its own starts, restarts and stops a cluster's processes. |
 | [deployment](deployment.md) | trimtab ships as a wheel that is linked with Zig, an image and a Helm chart. |
 | [safe-defaults](safe-defaults.md) | A cluster remembers its flags, and a protection is dropped only by a flag that says so. |
-| [Readiness](readiness.md) | A host's pod is ready once the copies that were missing at its start have been made. |
+| [readiness](readiness.md) | A host's pod is ready once the copies that were missing at its start have been made. |

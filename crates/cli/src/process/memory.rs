@@ -107,7 +107,8 @@ fn granted_bytes(variable: impl Fn(&str) -> Option<u64>, step: impl Fn() -> Opti
     let of_allocation =
         variable("SLURM_MEM_PER_NODE").or_else(by_cpus).map(|mib| mib.saturating_mul(1 << 20));
     // This variable is set by our Ray task, and by a task of a Slurm step.
-    let of_step = variable("TRIMTAB_MEMORY_BYTES").or_else(|| step_bytes_on_this_node(&step()?, cpus));
+    let of_step = variable("TRIMTAB_MEMORY_BYTES")
+        .or_else(|| step_bytes_on_this_node(&step()?, cpus, variable("SLURM_MEM_PER_CPU")));
     // To Slurm, 0 is the whole machine.
     [of_allocation, of_step].into_iter().flatten().filter(|&bytes| bytes > 0).min()
 }
@@ -123,16 +124,19 @@ fn ask_about_slurm_step() -> Option<String> {
 }
 
 /// Reads a field such as `TRES=cpu=4,mem=1.50G,node=2`, for a node that has `cpus` of those processors.
-fn step_bytes_on_this_node(step: &str, cpus: Option<u64>) -> Option<u64> {
+fn step_bytes_on_this_node(step: &str, cpus: Option<u64>, allocated_mib_per_cpu: Option<u64>) -> Option<u64> {
     let resources = step.split_whitespace().find_map(|field| field.strip_prefix("TRES="))?;
     let text = |key| resources.split(',').find_map(|it: &str| it.strip_prefix(key));
     let count = |key| text(key)?.parse::<f64>().ok();
     let in_unit =
         |(unit, power)| Some(text("mem=")?.strip_suffix(unit)?.parse::<f64>().ok()? * 1024f64.powi(power));
     let mib = ['M', 'G', 'T'].into_iter().zip(0..).find_map(in_unit)?;
-    // It does not say whether the memory is divided by nodes or by processors.
+    // It does not say whether the memory is divided by nodes or by processors, unless that is just what its processors were
+    // allocated, to the digits that are printed.
+    let allocated = allocated_mib_per_cpu.zip(count("cpu=")).map(|(each, all)| each as f64 * all);
+    let is_by_cpus = allocated.is_some_and(|allocated| (allocated / mib - 1.0).abs() < 0.01);
     let by_cpus = cpus.zip(count("cpu=")).map_or(mib, |(here, all)| mib * here as f64 / all);
-    let mib = by_cpus.min(mib / count("node=")?);
+    let mib = if is_by_cpus { by_cpus } else { by_cpus.min(mib / count("node=")?) };
     // A node whose memory is not configured counts as having 1 MiB.
     (mib > 1.0).then_some((mib as u64) << 20)
 }
@@ -161,7 +165,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it has only an even share")]
     fn the_larger_node_of_an_uneven_slurm_step_has_the_memory_of_all_its_processors() {
         let set = [("SLURM_MEM_PER_CPU", 200), ("SLURM_CPUS_ON_NODE", 3)];
         let step = || Some("TRES=cpu=4,mem=800M,node=2".to_owned());
@@ -173,7 +176,8 @@ mod tests {
     #[test]
     fn a_slurm_step_has_its_own_grant() {
         let mib = |tres, cpus| {
-            step_bytes_on_this_node(&format!("Nodes=1\n TRES={tres} A=b"), Some(cpus)).map(|it| it >> 20)
+            step_bytes_on_this_node(&format!("Nodes=1\n TRES={tres} A=b"), Some(cpus), None)
+                .map(|it| it >> 20)
         };
         assert_eq!(mib("cpu=1,mem=700M,node=1", 1), Some(700));
         assert_eq!([1, 3].map(|cpus| mib("cpu=4,mem=1.50G,node=2", cpus)), [Some(384), Some(768)]);
