@@ -43,10 +43,11 @@ use parking_lot::Mutex;
 use tokio::{
     sync::{SetOnce, mpsc, watch},
     task::JoinSet,
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
+use trimtab_net::awake::timeout;
 use trimtab_net::collectives::MeshListener;
 use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender};
 

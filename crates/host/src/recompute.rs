@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Mutex, Notify, Semaphore, watch};
-use tokio::time::timeout;
 use trimtab_checkpoint::saved::state_digest;
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::placement::footprint;
 use trimtab_model::Engine;
+use trimtab_net::awake::timeout;
 use trimtab_net::collectives::{Communicator, Mesh, MeshListener};
 use trimtab_net::{Connection, ConnectionError};
 use trimtab_protocol::recompute::{Answer, Request};
@@ -30,7 +30,7 @@ use crate::{Host, data_probe};
 /// Nothing says how long the steps may take, but a few sequences of their data must not take this long.
 const DATA_TIMEOUT: Duration = Duration::from_secs(120);
 /// Far longer than a generation may go without a heartbeat, since this work can have a lower priority.
-const SILENCE_S_MAX: u32 = 30;
+const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// A process may take twice its estimate, and this much more.
 const SLACK_MIB: u64 = 64;
 const NICE_BESIDE_TRAINING: u8 = 3;
@@ -125,14 +125,9 @@ async fn in_a_process(starter: &Starter, listener: &MeshListener, request: Reque
     let mut process = starter.start();
     let _passing = request.team.as_ref().map(|team| process.pass_calls(listener, team.mesh_id, team.rank));
     process.send(ToJob::Recompute(Box::new(request)));
-    // Seconds are counted one by one, so that a host which was frozen does not wake up and blame the process.
-    let mut silent_s = 0;
-    while silent_s < SILENCE_S_MAX {
-        match timeout(Duration::from_secs(1), process.receive()).await {
-            Ok(Ok(FromJob::Recomputed(answer))) => return answer,
-            Ok(Ok(_)) => silent_s = 0,
-            Ok(Err(death)) => return Err(death.to_string()),
-            Err(_) => silent_s += 1,
+    while let Ok(message) = timeout(SILENCE_MAX, process.receive()).await {
+        if let FromJob::Recomputed(answer) = message.map_err(|death| death.to_string())? {
+            return answer;
         }
     }
     process.kill_now();

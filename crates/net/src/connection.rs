@@ -15,8 +15,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::net::{TcpStream, UnixStream};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::sleep;
 
+use super::awake::Stopwatch;
 use super::frame::{self, Decoder, STRIDE_BYTES};
 use super::handshake::DeferredEncryption;
 use super::traffic::TrafficMeter;
@@ -92,7 +93,7 @@ impl Connection {
             reader: BufReader::with_capacity(READ_AHEAD_BYTES, reader),
             decoder: Decoder::default(),
             timeout,
-            waiting_since: None,
+            waited: None,
             activity: Arc::default(),
             meter: self.meter.clone(),
         };
@@ -156,7 +157,7 @@ impl Sender {
                     };
                     checksum.update(byte);
                     self.write_all(&mut [IoSlice::new(byte)]).await?;
-                    within(self.timeout, Instant::now(), self.writer.flush()).await?;
+                    within(self.timeout, &mut None, self.writer.flush()).await?;
                     chunk = rest;
                 }
             }
@@ -203,19 +204,19 @@ impl Sender {
 
     async fn end(&mut self, last_slices: &mut [IoSlice<'_>]) -> Result<(), ConnectionError> {
         self.write_all(last_slices).await?;
-        within(self.timeout, Instant::now(), self.writer.flush()).await?;
+        within(self.timeout, &mut None, self.writer.flush()).await?;
         self.torn = false;
         Ok(())
     }
 
     /// Tells the other end that nothing more will come.
     pub async fn finish(&mut self) -> Result<(), ConnectionError> {
-        within(self.timeout, Instant::now(), self.writer.shutdown()).await
+        within(self.timeout, &mut None, self.writer.shutdown()).await
     }
 
     async fn write_all(&mut self, mut slices: &mut [IoSlice<'_>]) -> Result<(), ConnectionError> {
         while !slices.is_empty() {
-            match within(self.timeout, Instant::now(), self.writer.write_vectored(slices)).await? {
+            match within(self.timeout, &mut None, self.writer.write_vectored(slices)).await? {
                 0 => return Err(ConnectionError::Closed),
                 written => {
                     self.meter.note_sent(written);
@@ -233,7 +234,7 @@ pub struct Receiver {
     reader: BufReader<ReadHalf<Box<dyn Stream>>>,
     decoder: Decoder,
     timeout: Option<Duration>,
-    waiting_since: Option<Instant>,
+    waited: Option<Stopwatch>,
     activity: Arc<Activity>,
     meter: Arc<TrafficMeter>,
 }
@@ -268,11 +269,11 @@ impl Receiver {
         limit_bytes: usize,
     ) -> Result<(T, Bytes), ConnectionError> {
         loop {
-            let since = *self.waiting_since.get_or_insert_with(Instant::now);
-            let read = within(self.timeout, since, self.reader.read_buf(&mut self.decoder.space()))
-                .await
-                .inspect(|&bytes| self.meter.note_received(bytes));
-            self.waiting_since = None;
+            let read =
+                within(self.timeout, &mut self.waited, self.reader.read_buf(&mut self.decoder.space()))
+                    .await
+                    .inspect(|&bytes| self.meter.note_received(bytes));
+            self.waited = None;
             match read? {
                 0 => return Err(ConnectionError::Closed),
                 bytes => self.activity.frame_bytes.fetch_add(bytes as u64, Relaxed),
@@ -310,9 +311,10 @@ impl Receiver {
 
 async fn within<T>(
     timeout: Option<Duration>,
-    since: Instant,
+    waited: &mut Option<Stopwatch>,
     operation: impl Future<Output = io::Result<T>>,
 ) -> Result<T, ConnectionError> {
     let Some(timeout) = timeout else { return Ok(operation.await?) };
-    Ok(timeout_at(since + timeout, operation).await.map_err(|_| ConnectionError::TimedOut(timeout))??)
+    let waited = waited.get_or_insert_with(|| Stopwatch::for_limit(timeout));
+    Ok(waited.timeout_at(timeout, operation).await.map_err(|_| ConnectionError::TimedOut(timeout))??)
 }

@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::handshake::{Credentials, DeferredEncryption};
 use super::{Connection, ConnectionError, Listener, Network, Purpose, Secret, Stream, Traffic};
+use crate::awake::timeout;
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 const HANDSHAKES_MAX: usize = 256;

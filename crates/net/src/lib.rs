@@ -4,8 +4,9 @@
 //! Both ends of a new stream prove that they know the pool's [`Secret`], optionally inside TLS. The resulting
 //! [`Connection`] splits into a [`Sender`] and a [`Receiver`] of checksummed frames, each of which holds a
 //! typed message and a binary payload. [`collectives`] joins a job's hosts in a mesh, and a [`Platform`] keeps long work
-//! away from the threads that serve connections.
+//! away from the threads that serve connections. Timeouts count only the time for which the process was [`awake`].
 
+pub mod awake;
 pub mod collectives;
 mod connection;
 mod encryption;

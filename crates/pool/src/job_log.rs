@@ -21,7 +21,6 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::timeout;
 use tracing::field::{Field, Visit};
 use tracing::{Level, Subscriber};
 use tracing_subscriber::filter::filter_fn;
@@ -32,6 +31,7 @@ use trimtab_checkpoint::files::File;
 use trimtab_coordinator::{JobState, JobView, Leader, LeaderError, MODEL_OUTPUT, Role, Submission};
 use trimtab_metastore::budget::{self, RateLimiter, footprint_bytes};
 use trimtab_metastore::{MetaStore, MetaStoreError};
+use trimtab_net::awake::timeout;
 
 use crate::api::LogLine;
 

@@ -10,7 +10,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
+use trimtab_net::awake::timeout;
 use trimtab_net::{Connection, ConnectionError, Endpoint, Purpose};
 
 /// Probes are paced and not limited in number, since unreachable peers would otherwise hold every slot.

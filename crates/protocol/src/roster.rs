@@ -15,9 +15,9 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::timeout;
 use trimtab_checkpoint::files::Peer;
 use trimtab_job::placement::Placement;
+use trimtab_net::awake::timeout;
 use trimtab_net::{Connection, Endpoint, Purpose, Receiver};
 
 use crate::{Fault, GenerationId, MESSAGE_BYTES_MAX, Order, Report, Role};

@@ -36,8 +36,9 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use trimtab_net::Platform;
+use trimtab_net::awake::timeout;
 
 use super::acknowledged::{Acknowledged, Continuity};
 use super::changes::{Changes, Reported};

@@ -9,7 +9,8 @@ use blake3::Hash;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
+use trimtab_net::awake::timeout;
 use trimtab_net::collectives::Communicator;
 use trimtab_net::{Activity, Endpoint, Purpose, Receiver, Sender};
 

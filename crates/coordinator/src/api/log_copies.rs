@@ -13,9 +13,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, Kind, Peer};
+use trimtab_net::awake::timeout;
 
 use crate::api::leader::Leader;
 use crate::state::register::register_id;

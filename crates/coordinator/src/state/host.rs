@@ -16,6 +16,7 @@ use crate::inventory::Inventory;
 use crate::state::departures::Notice;
 use crate::state::health::Pulses;
 use crate::state::health::backoff::Backoff;
+use crate::state::jobs::recoveries::STANDSTILL_MIN;
 use crate::state::readiness::AwaitedRepair;
 use crate::state::{Order, State};
 
@@ -33,6 +34,8 @@ pub(crate) struct HostEntry {
     pub is_examined: bool,
     /// When it was last heard in the latest session that has ended.
     pub lost_at: Option<Instant>,
+    /// When a standstill of this server ended, for which the host may have left it. Then its next loss is not its fault.
+    pub leader_woke_at: Option<Instant>,
     /// How it had introduced itself in that session.
     pub lost_info: Option<HostInfo>,
     /// Until when the copies that it has sent explain a link that looks slow.
@@ -163,6 +166,7 @@ impl State {
     pub(super) fn hear(&mut self, id: &HostId, message: FromHost) {
         let Some(host) = self.hosts.get_mut(id) else { return };
         host.heard_at = Some(Instant::now());
+        host.leader_woke_at.take_if(|at| at.elapsed() >= STANDSTILL_MIN);
         match message {
             FromHost::Pulse(pulse) => {
                 host.session.iter_mut().for_each(|session| session.info.memory_bytes = pulse.memory_bytes);

@@ -346,6 +346,23 @@ async fn a_standstill_of_the_server_explains_only_the_next_loss() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn hosts_that_leave_a_server_which_stands_still_are_not_set_aside() {
+    for (standstill_s, is_blamed) in [(5, false), (0, true)] {
+        let state = &mut pool();
+        state.has_taken_over = true;
+        for number in [0, 10, 20] {
+            tokio::time::advance(std::time::Duration::from_secs(standstill_s)).await;
+            state.handle(Event::Left(&host("a"), number, Instant::now()));
+            state.conclude(&job(), None, Ending::Lost(vec![host("a")]));
+            (state.orders, state.has_taken_over) = (Vec::new(), false);
+            join(state, "a", number + 10);
+            state.has_taken_over = true;
+        }
+        assert_eq!(state.hosts[&host("a")].backoff.active(Instant::now()).is_some(), is_blamed);
+    }
+}
+
 #[test]
 fn a_host_of_the_earlier_release_gets_no_job_that_it_cannot_read_but_can_replay_its_log() {
     use trimtab_protocol::replay::{decode_job, encode_job};

@@ -16,11 +16,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_metastore::budget::{self, RateLimiter};
 use trimtab_metastore::{MetaStore, MetaStoreError};
+use trimtab_net::awake::Stopwatch;
 
 use crate::error::Deposed;
 use crate::store::quota::Quota;
@@ -110,12 +111,12 @@ impl LockedKey {
 
     /// Ends the term if the value has changed behind it, or if the store stays away for as long as a write would wait.
     pub async fn check_unchanged(&self) -> Result<(), Deposed> {
-        let since = Instant::now();
+        let mut waited = Stopwatch::for_limit(STORE_TIMEOUT);
         loop {
-            match self.store.get(&self.key).await {
+            match waited.time(self.store.get(&self.key)).await {
                 Ok(current) if current.as_deref() == self.last_seen() => return Ok(()),
                 Ok(_) => tracing::info!("the record {} has changed since this term read it", self.key),
-                Err(_) if since.elapsed() < STORE_TIMEOUT => {
+                Err(_) if waited.elapsed() < STORE_TIMEOUT => {
                     sleep(POLL).await;
                     continue;
                 }
@@ -138,7 +139,7 @@ impl LockedKey {
         {
             self.state.last_seen = current;
         }
-        let outcome = swap_surely(&*self.store, &self.key, self.last_seen(), &new, Instant::now()).await;
+        let outcome = swap_surely(&*self.store, &self.key, self.last_seen(), &new).await;
         if let Err(error) = &outcome {
             tracing::warn!("cannot write the record {}: {error}", self.key);
         }
@@ -151,7 +152,7 @@ impl LockedKey {
     }
 }
 
-/// A swap whose outcome is known, unless the store stays away until `STORE_TIMEOUT` after `since`.
+/// A swap whose outcome is known, unless the store stays away for `STORE_TIMEOUT`.
 ///
 /// `new` must be a value that only this caller would write, since finding it counts as success.
 pub(crate) async fn swap_surely(
@@ -159,16 +160,16 @@ pub(crate) async fn swap_surely(
     key: &str,
     expected: Option<&[u8]>,
     new: &[u8],
-    since: Instant,
 ) -> Result<bool, MetaStoreError> {
+    let mut waited = Stopwatch::for_limit(STORE_TIMEOUT);
     loop {
-        let outcome = match store.swap(key, expected, Some(new)).await {
+        let outcome = match waited.time(store.swap(key, expected, Some(new))).await {
             Ok(true) => return Ok(true),
             // An earlier try that timed out may be what got there first.
-            Ok(false) => store.get(key).await.map(|current| current.as_deref() == Some(new)),
+            Ok(false) => waited.time(store.get(key)).await.map(|current| current.as_deref() == Some(new)),
             Err(error) => Err(error),
         };
-        if outcome.is_ok() || since.elapsed() >= STORE_TIMEOUT {
+        if outcome.is_ok() || waited.elapsed() >= STORE_TIMEOUT {
             return outcome;
         }
         sleep(POLL).await;
@@ -178,6 +179,7 @@ pub(crate) async fn swap_surely(
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tokio::time::Instant;
     use trimtab_metastore::Entry;
 
     /// Takes every write at once.

@@ -9,7 +9,6 @@
 
 use std::sync::Arc;
 
-use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_job::{Job, Upload};
 use trimtab_metastore::{MetaStore, MetaStoreError, decode, encode};
@@ -52,7 +51,7 @@ pub(crate) async fn put(store: &dyn MetaStore, id: &JobId, job: &Job) -> Result<
         Some(old) => drop(store.swap(&key, Some(&old), None).await?),
         None => {}
     }
-    swap_surely(store, &key, None, &bytes, Instant::now()).await
+    swap_surely(store, &key, None, &bytes).await
 }
 
 pub(crate) async fn remove(store: &dyn MetaStore, id: &JobId, job: &Job) -> Result<(), MetaStoreError> {

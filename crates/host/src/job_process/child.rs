@@ -22,8 +22,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::net::{UnixDatagram, UnixStream};
 use tokio::sync::mpsc::error::SendError;
-use tokio::time::timeout;
 use trimtab_checkpoint::files::LocalDisk;
+use trimtab_net::awake::timeout;
 use trimtab_net::{Connection, Endpoint, Receiver, Sender, Tcp};
 use trimtab_protocol::{HostInfo, MESSAGE_BYTES_MAX};
 

@@ -20,7 +20,8 @@ use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use rustls::crypto::CryptoProvider;
 use serde::de::DeserializeOwned;
 use tokio::io::AsyncWriteExt;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
+use trimtab_net::awake::{Stopwatch, timeout};
 
 use crate::api::{AuthorityQuery, NewSequencer, Problem, REVISION_HEADER, SEQUENCER_HEADER, SignedAuthority};
 use crate::{Token, token};
@@ -238,7 +239,7 @@ impl Transport {
         complete: impl Fn(RequestBuilder) -> RequestBuilder,
         receive: impl Fn(Response) -> Body,
     ) -> Result<T, ClientError> {
-        let mut started = Instant::now();
+        let mut waited = Stopwatch::for_limit(self.timeout);
         let mut delay = RETRY_DELAY_MIN;
         let mut warned = false;
         let first_limit =
@@ -260,17 +261,17 @@ impl Transport {
                     response => receive(response).await.map(Some),
                 }
             };
-            let (why, has_moved) = match attempt.await {
+            let (why, has_moved) = match waited.time(attempt).await {
                 Ok(Some(body)) => return Ok(body),
                 Ok(None) => {
-                    (started, delay, limit, is_task_running) =
-                        (Instant::now(), RETRY_DELAY_MIN, first_limit, true);
+                    (delay, limit, is_task_running) = (RETRY_DELAY_MIN, first_limit, true);
+                    waited.restart();
                     continue;
                 }
                 Err(AttemptError::Final(error)) => return Err(error),
                 Err(AttemptError::Transient(why)) => (why, false),
                 Err(AttemptError::Interrupted(why)) => {
-                    started = Instant::now();
+                    waited.restart();
                     (why, true)
                 }
             };
@@ -285,13 +286,13 @@ impl Transport {
                     return Err(ClientError::Unavailable { seconds: failing_for.as_secs(), last });
                 }
             }
-            if !has_moved && started.elapsed() >= self.timeout {
-                return Err(ClientError::Unavailable { seconds: started.elapsed().as_secs(), last });
+            if !has_moved && waited.elapsed() >= self.timeout {
+                return Err(ClientError::Unavailable { seconds: waited.elapsed().as_secs(), last });
             }
-            if started.elapsed() >= QUIET_OUTAGE && !std::mem::replace(&mut warned, true) {
+            if waited.elapsed() >= QUIET_OUTAGE && !std::mem::replace(&mut warned, true) {
                 tracing::warn!("waiting for the pool ({last})");
             }
-            sleep(delay).await;
+            waited.time(sleep(delay)).await;
             limit = call.timeout;
             delay = (delay * 2).min(RETRY_DELAY_MAX);
         }

@@ -7,10 +7,11 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::Response;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use trimtab_balance::{drop_warning, reroute_warning};
 use trimtab_coordinator::{DropPosition, JobView, Leader, LeaderError, Listed};
 use trimtab_history::Fields;
+use trimtab_net::awake::timeout;
 
 use super::Server;
 use super::budget::Work;

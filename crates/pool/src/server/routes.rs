@@ -148,7 +148,7 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
 
 async fn limit_time(request: Request, next: Next) -> Result<Response, ApiError> {
     let late = |_| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, "the request took too long");
-    tokio::time::timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(late)
+    trimtab_net::awake::timeout(REQUEST_TIMEOUT, next.run(request)).await.map_err(late)
 }
 
 /// Say whether this server leads (needs no token)

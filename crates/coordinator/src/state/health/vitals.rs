@@ -87,9 +87,11 @@ impl Load {
         let per_call_s = |usage: Usage| usage.total.as_secs_f64() / usage.finished_calls.max(1) as f64;
         let mut peak_seconds_per_call: f64 = 0.0;
         for (length, late, usage) in measurements {
+            let stop = if late >= STOP_MIN { late } else { Duration::ZERO };
+            let usage = without_stop(usage, stop);
             peak_seconds_per_call = peak_seconds_per_call.max(per_call_s(usage));
             elapsed += length;
-            stopped += if late >= STOP_MIN { late } else { Duration::ZERO };
+            stopped += stop;
             sum.busy += usage.busy;
             sum.total += usage.total;
             sum.finished_calls += usage.finished_calls;
@@ -103,6 +105,15 @@ impl Load {
             stopped_share: share(stopped),
         }
     }
+}
+
+/// Calls that were under way while their process stood still say nothing of its disk or its processor for that time.
+fn without_stop(usage: Usage, stop: Duration) -> Usage {
+    if stop.is_zero() || usage.busy.is_zero() {
+        return usage;
+    }
+    let busy = usage.busy.saturating_sub(stop);
+    Usage { busy, total: usage.total.mul_f64(busy.div_duration_f64(usage.busy)), ..usage }
 }
 
 /// The stretches of time in which a disk was busy without a break.
@@ -278,5 +289,20 @@ impl Work {
         self.recent.with_ages(now).flat_map(|(age, vitals)| {
             vitals.round_trips.iter().map(move |(peer, took)| (age, (*peer, took.as_secs_f64())))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_is_not_slow_for_the_time_that_its_process_stood_still() {
+        let [length, stop, busy] = [7500, 7000, 7050].map(Duration::from_millis);
+        let usage = Usage { busy, total: 2 * busy, finished_calls: 2 };
+        let [stopped, slow] =
+            [stop, Duration::ZERO].map(|late| Load::of([(length, late, usage)].into_iter()));
+        assert!(stopped.busy_share < 0.01 && stopped.seconds_per_call < 0.06 && stopped.stopped_share > 0.9);
+        assert!(slow.busy_share > 0.9 && slow.seconds_per_call > 7.0);
     }
 }

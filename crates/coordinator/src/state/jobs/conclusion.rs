@@ -159,30 +159,37 @@ impl State {
     }
 
     fn count_losses(&mut self, job: &JobId, lost: &[HostId]) -> String {
-        lost.iter().for_each(|id| self.job(job).live.health.note_loss(id));
+        let blamed = self.hold_losses_against(lost);
+        blamed.iter().for_each(|id| self.job(job).live.health.note_loss(id));
         // A process that has died closes its connection at once, and that is no reason to give up other hosts.
         let was_silent = |id: &&HostId| {
             let heard_at = self.hosts.get(*id).and_then(|host| host.lost_at);
             heard_at.is_none_or(|at| at.elapsed() >= trimtab_protocol::HostInfo::DEFAULT_HEARTBEAT_TIMEOUT)
         };
-        let silent = Vec::from_iter(lost.iter().filter(was_silent));
+        let silent = Vec::from_iter(blamed.into_iter().filter(was_silent));
         health::leave_out_if_slow(self, job, &silent);
-        self.hold_losses_against(lost);
         match lost {
             [host] => format!("host {host} was lost"),
             _ => format!("{} hosts were lost, {} among them", lost.len(), lost[0]),
         }
     }
 
-    pub(super) fn hold_losses_against(&mut self, lost: &[HostId]) {
+    /// Spares those that may only have left this server while it stood still, and returns the others.
+    pub(super) fn hold_losses_against<'a>(&mut self, lost: &'a [HostId]) -> Vec<&'a HostId> {
+        let mut blamed = Vec::new();
         for id in lost {
-            self.hosts.entry(id.clone()).and_modify(|host| {
+            if let Some(host) = self.hosts.get_mut(id) {
+                if host.leader_woke_at.take().is_some() {
+                    continue;
+                }
                 host.backoff.lost();
                 if host.session.is_some() {
                     host.backoff.arrived(Instant::now());
                 }
-            });
+            }
+            blamed.push(id);
         }
+        blamed
     }
 
     fn after_wrong_result(&self, culprit: &HostId, what: &str) -> Outcome {

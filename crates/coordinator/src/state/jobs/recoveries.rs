@@ -60,7 +60,7 @@ impl Live {
 }
 
 /// A leader has several events a second. After a gap of this length its hosts may have left it.
-const STANDSTILL_MIN: Duration = Duration::from_secs(3);
+pub(crate) const STANDSTILL_MIN: Duration = Duration::from_secs(3);
 
 /// When the fault behind `ending` struck, as far as the leader can tell. For a lost host that is its last heartbeat.
 pub(super) fn began_at(state: &State, job: &JobId, ending: &Ending) -> Instant {
@@ -73,11 +73,13 @@ pub(super) fn began_at(state: &State, job: &JobId, ending: &Ending) -> Instant {
 }
 
 impl State {
-    /// Tells every job if this server has not run since its last event.
+    /// Tells every job and every present host if this server has not run since its last event.
     pub fn notice_standstill(&mut self) {
         let gap = std::mem::replace(&mut self.last_event_at, Instant::now())..Instant::now();
         if gap.end - gap.start >= STANDSTILL_MIN && self.has_taken_over {
             self.jobs.values_mut().for_each(|entry| entry.live.standstill = Some(gap.clone()));
+            let present = self.hosts.values_mut().filter(|host| host.session.is_some());
+            present.for_each(|host| host.leader_woke_at = Some(gap.end));
         }
     }
 

@@ -1,8 +1,8 @@
 //! Leader election with a lease in the metadata store.
 //!
 //! The leader renews the lease by changing its value. Another server takes it over once the value has not
-//! changed for `LAPSE` on that server's own clock, so no two clocks are ever compared. Two servers may
-//! briefly both believe that they lead. That is harmless, because every write is a compare-and-swap: see
+//! changed for `LAPSE` while that server was awake, so no two clocks are ever compared. The leader's own [`Tenure`]
+//! counts all time. Two servers may briefly both believe that they lead. That is harmless, because every write is a compare-and-swap: see
 //! [`store`].
 //!
 //! The lease also carries the pool's format. So the swap that takes it proves that no later release has led the pool.
@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::format::{LaterFormat, POOL_FORMAT};
 use trimtab_metastore::{MetaStore, decode, encode};
+use trimtab_net::awake::Stopwatch;
 
 use crate::config::{CoordinatorConfig, LAPSE};
 use crate::store::{POLL, swap_surely};
@@ -121,16 +122,18 @@ pub(crate) async fn win(
         format: POOL_FORMAT,
     };
     let (mut standby, mut has_warned) = (Standby::default(), false);
-    let (mut last_change, mut has_read, mut has_changed) = ((None, Instant::now()), false, false);
+    let (mut last_seen, mut has_read, mut has_changed) = (None, false, false);
+    let mut unchanged = Stopwatch::for_limit(LAPSE);
     loop {
-        if let Ok(current) = config.store.get(KEY).await {
+        if let Ok(current) = unchanged.time(config.store.get(KEY)).await {
             check_format(current.as_deref())?;
-            if current != last_change.0 {
-                (last_change, has_changed) = ((current.clone(), Instant::now()), has_read);
+            if current != last_seen {
+                (last_seen, has_changed) = (current.clone(), has_read);
+                unchanged.restart();
             }
             has_read = true;
             match decode::<Lease>(current.as_deref()) {
-                Some(rival) if !rival.is_of_the_same_server(&mine) && last_change.1.elapsed() < LAPSE => {
+                Some(rival) if !rival.is_of_the_same_server(&mine) && unchanged.elapsed() < LAPSE => {
                     if has_changed
                         && rival.server_id == mine.server_id
                         && !std::mem::replace(&mut has_warned, true)
@@ -147,7 +150,8 @@ pub(crate) async fn win(
                     mine.hosts_required = rival.few_hosts.map_or(0, |hosts| hosts + 1);
                     callers.note_leader(rival.is_barred);
                     if rival.is_slow || rival.few_hosts.is_some() && callers.all().count() > 0 {
-                        standby.offer(&*config.store, &rival, &mine, [callers.all(), callers.steady()]).await;
+                        let rosters = [callers.all(), callers.steady()];
+                        unchanged.time(standby.offer(&*config.store, &rival, &mine, rosters)).await;
                     }
                 }
                 _ => {
@@ -171,8 +175,8 @@ pub(crate) async fn hold(
     tenure: &watch::Sender<Tenure>,
     reach: &Reach,
 ) -> Result<(Lease, Lease), String> {
-    let (mut renewed_at, mut renewals) = (Instant::now(), Renewals::default());
-    let (mut last_sent_at, required_at_first) = (renewed_at, lease.hosts_required);
+    let mut renewals = Renewals::default();
+    let (mut last_sent_at, required_at_first) = (Instant::now(), lease.hosts_required);
     loop {
         sleep(RENEWAL).await;
         let sent_at = Instant::now();
@@ -187,8 +191,8 @@ pub(crate) async fn hold(
             hosts_required: present.min(majority.max(required_at_first)),
             ..lease.clone()
         };
-        match swap_surely(&*config.store, KEY, Some(&encode(&lease)), &encode(&next), renewed_at).await {
-            Ok(true) => (lease, renewed_at) = (next, Instant::now()),
+        match swap_surely(&*config.store, KEY, Some(&encode(&lease)), &encode(&next)).await {
+            Ok(true) => lease = next,
             Ok(false) => return Err("another server has the lease, or the store has gone back".into()),
             Err(error) => return Err(error.to_string()),
         }

@@ -12,8 +12,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::HostId;
+use trimtab_net::awake::timeout;
 use trimtab_protocol::checkup::{self, TEST_BYTES_MAX, Test};
 
 use crate::state::health::case::{Case, TEST_BYTES_MIN, WELL_FOR_MAX};

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_net::awake::timeout;
 use trimtab_protocol::Fault;
 use trimtab_protocol::data_probe::{Request, ask};
 

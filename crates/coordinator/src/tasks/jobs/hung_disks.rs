@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_net::awake::Stopwatch;
 
 use crate::inventory::{TIMEOUT, wait_out_listing};
 use crate::state::Event;
@@ -19,11 +20,11 @@ pub(crate) async fn probe(term: &Arc<Term>, job: &JobId, host: &HostId) {
         let file_count = AtomicU64::new(term.state().hosts.get(host).map_or(0, |it| it.file_count));
         let until_listed = async {
             loop {
-                let deadline = Instant::now() + TIMEOUT;
+                let mut waited = Stopwatch::for_limit(TIMEOUT);
                 let has_listed = tokio::select! {
                     biased;
                     listing = term.files.counted_listing(&peer, Some(job), false, &file_count) => listing.is_ok(),
-                    () = wait_out_listing(deadline, &file_count) => false,
+                    () = wait_out_listing(&mut waited, TIMEOUT, &file_count) => false,
                 };
                 if has_listed {
                     break;

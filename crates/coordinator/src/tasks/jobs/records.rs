@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_metastore::{MetaStoreError, decode};
@@ -220,7 +219,7 @@ async fn store_record(
     }
     let put = async {
         let has_file = match &new_file {
-            Some((key, file)) => swap_surely(store, key, None, file, Instant::now()).await?,
+            Some((key, file)) => swap_surely(store, key, None, file).await?,
             None => true,
         };
         let has_both = has_file && (!has_other_code || uploads::put(store, id, job).await?);

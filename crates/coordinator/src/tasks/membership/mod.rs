@@ -21,11 +21,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
 use trimtab_metastore::{MetaStoreError, decode, encode};
+use trimtab_net::awake::{Stopwatch, timeout};
 use trimtab_net::{Acceptor, Connection, Purpose};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, send_with_beats};
@@ -152,7 +153,8 @@ async fn await_word_of_namesake(term: &Term, peer: &Peer) {
 /// Waits until every known and expected host is here, or they have stopped coming.
 pub(crate) async fn await_hosts(term: &Term) {
     let mut changes = term.changes();
-    let (mut most_present, mut last_arrival) = (0, Instant::now());
+    let (mut most_present, mut last_arrival) = (0, Duration::ZERO);
+    let mut waited = Stopwatch::for_limit(ARRIVAL_TIMEOUT);
     loop {
         let present = term.state().hosts.values().filter(|host| host.session.is_some()).count();
         // A store with no hosts may have been lost, and then only `expected_hosts` says how many there are.
@@ -162,10 +164,10 @@ pub(crate) async fn await_hosts(term: &Term) {
             return;
         }
         if present > most_present {
-            (most_present, last_arrival) = (present, Instant::now());
+            (most_present, last_arrival) = (present, waited.elapsed());
         }
-        let deadline = (last_arrival + ARRIVAL_TIMEOUT).min(term.state().began + ARRIVAL_WAIT_MAX);
-        if timeout_at(deadline, changes.changed()).await.is_err() {
+        let limit = (last_arrival + ARRIVAL_TIMEOUT).min(ARRIVAL_WAIT_MAX);
+        if waited.timeout_at(limit, changes.changed()).await.is_err() {
             return;
         }
     }

@@ -16,10 +16,10 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::history;
+use trimtab_net::awake::{Stopwatch, timeout};
 
 use crate::error::Deposed;
 use crate::inventory::Inventory;
@@ -137,7 +137,9 @@ async fn store_submission(term: &Term, id: &JobId, submission: &Submission) -> b
     let puts =
         FuturesUnordered::from_iter(targets.into_iter().map(|it| hosts.write(it, file.id(), Some(file))));
     let stored = puts.filter(|&is_stored| std::future::ready(is_stored));
-    let stored = stored.take(submission.job.spec.save.copies).take_until(sleep(SUBMISSION_TIMEOUT));
+    let stored = stored
+        .take(submission.job.spec.save.copies)
+        .take_until(timeout(SUBMISSION_TIMEOUT, std::future::pending::<()>()));
     stored.count().await >= needed
 }
 
@@ -150,12 +152,12 @@ async fn store_commit(term: &Arc<Term>, id: &JobId, record: &JobRecord, records_
     let hosts = &term.present_hosts();
     let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
     let mut puts = FuturesUnordered::from_iter(run.witnesses.keys().filter_map(|id| hosts.host(id)).map(put));
-    let (mut failed, began) = (BTreeSet::from_iter(run.witnesses.keys().cloned()), Instant::now());
-    let mut limit = COMMIT_TIMEOUT;
-    while let Ok(Some(outcome)) = timeout_at(began + limit, puts.next()).await {
+    let mut failed = BTreeSet::from_iter(run.witnesses.keys().cloned());
+    let (mut limit, mut waited) = (COMMIT_TIMEOUT, Stopwatch::for_limit(COMMIT_TIMEOUT));
+    while let Ok(Some(outcome)) = waited.timeout_at(limit, puts.next()).await {
         if outcome.is_some_and(|host| failed.remove(&host.peer.id)) && run.witnesses.len() - failed.len() == 2
         {
-            limit = limit.min(3 * began.elapsed() + COMMIT_SLACK);
+            limit = limit.min(3 * waited.elapsed() + COMMIT_SLACK);
         }
     }
     drop(puts);

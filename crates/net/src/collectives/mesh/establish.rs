@@ -13,10 +13,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::acquaintances::Acquaintances;
 use super::{MeshErrorKind, MeshOptions};
+use crate::awake::timeout;
 use crate::{Connection, Endpoint, Purpose, Receiver, Sender};
 
 /// A member's calls in progress; this keeps the start of a large mesh from being a storm.
