@@ -6,7 +6,7 @@ use rayon::prelude::*;
 use trimtab_chaos::nemesis::{Disruption, Files, Layout, Node, Order, Testbed};
 use trimtab_chaos::rng::Rng;
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
-use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 use trimtab_coordinator::{DesiredState, Leader};
 use trimtab_job::placement::{HostShape, Parallelism};
@@ -345,4 +345,30 @@ fn a_job_with_a_gradient_log_is_forked_while_its_own_disks_are_full() {
 fn a_fork_that_no_majority_has_room_for_is_unconfirmed_and_loses_nothing() {
     let refusal = fork_while_its_own_disks_are_full(4).unwrap_err();
     assert!(refusal.contains("it is not confirmed"), "{refusal}");
+}
+
+#[test]
+fn a_fork_leaves_its_id_to_a_restore_that_a_change_of_leader_has_cut_short() {
+    let begin_restore = |leader: Leader| async move {
+        let id = "again".parse().unwrap();
+        let _reservation = leader.reserve_id(&id, 1).await?;
+        leader.begin_import(&id, 1).await.map(drop)?;
+        leader.import_file(&File::new(id, 1, 1, Kind::Shard, "weights".into()), 2).await
+    };
+    let mut scenario = Scenario::clean(0);
+    (scenario.layout.host_count, scenario.layout.server_count, scenario.layout.copies) = (3, 1, 2);
+    SIMULATOR.run_script(1, &scenario, &SETTINGS, |cluster| {
+        cluster.wait_until("it runs", |it| it.job("job").is_some_and(|job| job.saved_step > 3));
+        cluster.ask(20_000, begin_restore).unwrap();
+        let server = cluster.leader();
+        cluster.disrupt(&[server], Disruption::Kill);
+        cluster.revive(server);
+        cluster.ask(20_000, |_| async { Ok(()) }).unwrap();
+        // It gets the id in the end, since this restore never goes on.
+        cluster.fork(("job", None), "again", &[], |cluster| {
+            cluster.wait(5000);
+            assert!(cluster.job("again").is_none(), "the fork has taken the id");
+        });
+        cluster.verify("again");
+    });
 }

@@ -19,7 +19,7 @@ use crate::tasks::election::{self, Tenure};
 use crate::tasks::jobs::{self, handover, records};
 use crate::tasks::membership;
 use crate::tasks::register::{self, upkeep};
-use crate::tasks::repair::{Repairer, copier};
+use crate::tasks::repair::{Repairer, copier, sweep};
 use crate::tasks::term::Term;
 
 /// What this server is at the moment.
@@ -119,8 +119,9 @@ async fn lead(
             data_roots: &config.data_roots,
             now_s: (config.platform.unix_time_s)(),
         });
+        let restores = sweep::await_restores(&term).map(Ok);
         role.send_replace(Role::Leading(Leader::new(term.clone())));
-        futures::try_join!(jobs::run(&term).map(Ok), repair, copy, membership::remember(&term))
+        futures::try_join!(jobs::run(&term).map(Ok), restores, repair, copy, membership::remember(&term))
     };
     tokio::select! {
         biased;

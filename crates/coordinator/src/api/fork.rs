@@ -148,6 +148,10 @@ impl Fork {
         let job = Arc::new(job);
         records::check_room(&leader.term, &id, &Submission::new(user, job.clone(), 0.0))?;
         let _reservation = leader.reserve_id(&id, point.step).await?;
+        // Only a restore lists a step. Its client may be about to ask again, and its files are not this job's.
+        if leader.term.state().register.imported_step(&id) > 0 {
+            leader.check_no_import(&id)?;
+        }
         leader.check_may_fork(&id, user)?;
         let copies = job.spec.save.copies;
         // Links take no room, and a host that has not answered may yet take its copy.

@@ -5,11 +5,14 @@
 //!   Any others may be the last of a job whose store and submissions were lost.
 //! - The leader that wrote them is fenced first, since it may be only frozen, and about to write the job's record.
 //! - No removal is sent while the lease has lapsed, since the next leader may have written the same files again.
+//! - A restore that a change of leader has cut short keeps its files and its id until its client has had time to ask again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_net::awake::Stopwatch;
 
 use crate::error::Deposed;
 use crate::inventory::Inventory;
@@ -17,6 +20,23 @@ use crate::state::Event;
 use crate::state::register::Change;
 use crate::tasks::jobs::records;
 use crate::tasks::term::Term;
+
+/// A client asks again twice a second, and its restore then reads the archive's index.
+const RESTORES_AWAITED_FOR: Duration = Duration::from_secs(10);
+
+/// Stands in for the restores that an earlier leader had begun. Call it before the first sweep.
+pub(crate) fn await_restores(term: &Term) -> impl Future<Output = ()> {
+    let state = term.state();
+    let is_restore = |id| state.register.imported_step(id) > 0 && !state.jobs.contains_key(id);
+    let importing = term.imports.try_read().ok().filter(|_| state.register.imports().iter().any(is_restore));
+    async move {
+        if let Some(importing) = importing {
+            Stopwatch::for_limit(RESTORES_AWAITED_FOR).sleep_until(RESTORES_AWAITED_FOR).await;
+            drop(importing);
+            term.repair.notify_one();
+        }
+    }
+}
 
 /// The caller must have held [`Term::imports`] for writing since before it took the `inventory`.
 pub(super) async fn sweep(term: &Arc<Term>, inventory: &Inventory) -> Result<(), Deposed> {
