@@ -9,6 +9,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
+use trimtab_net::awake::Stopwatch;
 
 use super::backend::{stop_servers, sweep};
 use super::folder::{Folder, create_private};
@@ -136,9 +137,9 @@ impl ClusterLock {
         layout.write(&self.folder)?;
         signal(supervisor.pid, Signal::HUP);
         // Until they have ended, they would pass for the hosts that the caller waits for.
-        let deadline = Instant::now() + REPLACEMENT_TIMEOUT;
+        let mut waited = Stopwatch::for_limit(REPLACEMENT_TIMEOUT);
         while replaced.iter().any(|it| exists(it.pid)) {
-            if Instant::now() > deadline {
+            if waited.elapsed() > REPLACEMENT_TIMEOUT {
                 return Ok(false);
             }
             sleep(POLL);
@@ -148,10 +149,10 @@ impl ClusterLock {
 
     /// Waits briefly for client commands that are using the cluster. The lock keeps new ones out.
     pub fn let_clients_finish(&self) -> Outcome {
-        let (clients, deadline) = (self.folder.clients()?, Instant::now() + CLIENTS_GRACE);
+        let (clients, mut waited) = (self.folder.clients()?, Stopwatch::for_limit(CLIENTS_GRACE));
         while presence::is_taken(&self.folder.supervisor())
             && clients.try_lock().is_err()
-            && Instant::now() < deadline
+            && waited.elapsed() < CLIENTS_GRACE
         {
             sleep(POLL);
         }
@@ -170,8 +171,8 @@ impl ClusterLock {
         if let Some(supervisor) = supervisor() {
             signal(supervisor.pid, Signal::TERM);
             signal(supervisor.pid, Signal::CONT);
-            let deadline = Instant::now() + SUPERVISOR_STOP_TIMEOUT;
-            while exists(supervisor.pid) && Instant::now() < deadline {
+            let mut waited = Stopwatch::for_limit(SUPERVISOR_STOP_TIMEOUT);
+            while exists(supervisor.pid) && waited.elapsed() < SUPERVISOR_STOP_TIMEOUT {
                 sleep(POLL);
             }
             if exists(supervisor.pid) {

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use trimtab_metastore::EtcdMember;
+use trimtab_net::awake::Stopwatch;
 
 use super::backend::are_all_stranded;
 use super::control::Running;
@@ -81,14 +82,15 @@ impl Running {
         &mut self,
         list_hosts: impl AsyncFn(&Self) -> Outcome<HostList>,
     ) -> Outcome<Option<Missing>> {
-        let (mut fewest, mut progress, mut last_look) = (usize::MAX, Instant::now(), Instant::now());
+        let (mut fewest, mut since_progress) = (usize::MAX, Stopwatch::for_limit(TIMEOUT));
+        let mut next_look = LOOK_INTERVAL;
         let mut has_explained = false;
         loop {
             self.check_supervisor()?;
             self.layout = Layout::read(&self.folder)?;
-            let known = list_hosts(self).await?;
+            let known = since_progress.time(list_hosts(self)).await?;
             let missing = match &known {
-                Ok(hosts) => self.missing(hosts).await,
+                Ok(hosts) => since_progress.time(self.missing(hosts)).await,
                 Err(_) => self.absent(Role::Server, []),
             };
             if known.is_ok() {
@@ -98,17 +100,19 @@ impl Running {
                     ballast::top_up(&self.folder, &self.layout);
                     return Ok(None);
                 } else if missing.len() < fewest {
-                    (fewest, progress) = (missing.len(), Instant::now());
+                    (fewest, next_look) = (missing.len(), LOOK_INTERVAL);
+                    since_progress.restart();
                 }
             }
             let is_queued = self.layout.settings.on != Backend::Local && known.is_ok();
-            let mut is_hopeless = progress.elapsed() > if is_queued { TIMEOUT_WITH_A_QUEUE } else { TIMEOUT };
-            if last_look.max(progress).elapsed() > LOOK_INTERVAL {
+            let mut is_hopeless =
+                since_progress.elapsed() > if is_queued { TIMEOUT_WITH_A_QUEUE } else { TIMEOUT };
+            if since_progress.elapsed() > next_look {
                 is_hopeless |= match is_queued {
-                    true => are_all_stranded(&self.folder, &self.layout, &missing).await,
+                    true => since_progress.time(are_all_stranded(&self.folder, &self.layout, &missing)).await,
                     false => self.are_all_dead(&missing),
                 };
-                last_look = Instant::now();
+                next_look = since_progress.elapsed() + LOOK_INTERVAL;
                 if is_queued && !std::mem::replace(&mut has_explained, true) {
                     tracing::info!("waiting for {}; {}", missing.join(", "), self.log_tail(&missing[0]));
                 }
@@ -145,9 +149,12 @@ impl Running {
 
     /// Gives the leader a moment to read its hosts' reports. It may also wait for hosts that this cluster no longer has.
     async fn await_quorum(&self, list_hosts: &impl AsyncFn(&Self) -> Outcome<HostList>) -> Outcome {
-        let start = Instant::now();
-        while start.elapsed() < QUORUM_WAIT
-            && list_hosts(self).await?.is_ok_and(|hosts| hosts.iter().any(|host| host.may_be_stale))
+        let mut waited = Stopwatch::for_limit(QUORUM_WAIT);
+        while waited.elapsed() < QUORUM_WAIT
+            && waited
+                .time(list_hosts(self))
+                .await?
+                .is_ok_and(|hosts| hosts.iter().any(|host| host.may_be_stale))
         {
             sleep(POLL).await;
         }

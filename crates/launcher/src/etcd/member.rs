@@ -61,7 +61,10 @@ impl Member {
 }
 
 pub async fn is_listening(address: &str) -> bool {
-    matches!(tokio::time::timeout(Duration::from_secs(1), TcpStream::connect(address)).await, Ok(Ok(_)))
+    matches!(
+        trimtab_net::awake::timeout(Duration::from_secs(1), TcpStream::connect(address)).await,
+        Ok(Ok(_))
+    )
 }
 
 impl Config {

@@ -31,6 +31,7 @@ use futures::FutureExt;
 use futures::future::select_ok;
 use tokio::time::{Instant, sleep};
 use trimtab_metastore::{EtcdMember, EtcdTls, MemberInfo, MetaStoreError};
+use trimtab_net::awake::Stopwatch;
 
 pub use self::disk::RECOVERY_REQUEST;
 use self::disk::{Age, Disk};
@@ -219,13 +220,13 @@ impl Wrapper<'_> {
 
     /// Our own end may have cost the others their leader, so enough of them get time to choose a new one.
     async fn majority_after_election(&self) -> Option<(&EtcdMember, Vec<MemberInfo>)> {
-        let deadline = Instant::now() + ELECTION_WAIT;
+        let mut waited = Stopwatch::for_limit(ELECTION_WAIT);
         loop {
-            let majority = self.majority().await;
+            let majority = waited.time(self.majority()).await;
             let listening =
                 futures::future::join_all(self.config.others.iter().map(Member::is_listening)).await;
             let could_elect = 2 * listening.into_iter().filter(|&up| up).count() > self.others.len() + 1;
-            if majority.is_some() || !could_elect || Instant::now() > deadline {
+            if majority.is_some() || !could_elect || waited.elapsed() > ELECTION_WAIT {
                 return majority;
             }
             sleep(POLL).await;
@@ -275,9 +276,9 @@ impl Wrapper<'_> {
         let holder =
             self.config.others.iter().find(|other| member.peer_urls.contains(&other.peer_url(self.config)));
         let Some(holder) = holder else { return false };
-        let deadline = Instant::now() + LEARNER_TIMEOUT;
+        let mut waited = Stopwatch::for_limit(LEARNER_TIMEOUT);
         while !holder.is_listening().await {
-            if Instant::now() > deadline {
+            if waited.elapsed() > LEARNER_TIMEOUT {
                 return true;
             }
             sleep(POLL).await;

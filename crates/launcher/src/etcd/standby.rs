@@ -98,7 +98,7 @@ pub async fn others(config: &Config) -> Vec<(&str, Status)> {
         let (_sender, mut receiver) = connection.split();
         Some(receiver.receive(ANSWER_BYTES_MAX).await.ok()?.0)
     };
-    let answers = config.others.iter().map(|other| tokio::time::timeout(ANSWER_TIMEOUT, ask(other)));
+    let answers = config.others.iter().map(|other| trimtab_net::awake::timeout(ANSWER_TIMEOUT, ask(other)));
     let answers = join_all(answers).await.into_iter().zip(&config.others);
     answers.filter_map(|(answer, other)| Some((other.id.as_str(), answer.ok()??))).collect()
 }

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use trimtab_metastore::{EtcdMember, MemberInfo};
+use trimtab_net::awake::Stopwatch;
 
 use super::member::is_listening;
 use super::{Config, VOTER_POLL};
@@ -20,9 +21,10 @@ const GRACE: Duration = Duration::from_secs(10);
 pub async fn remove(config: &Config, me: &EtcdMember, others: &[EtcdMember]) -> ! {
     // Until when each is spared. A voter that is down already as we start with this list gets no grace.
     let (mut spared, mut is_first_look) = (BTreeMap::new(), true);
+    let mut awake = Stopwatch::for_limit(GRACE);
     loop {
-        let Ok(members) = me.members().await else {
-            sleep(VOTER_POLL).await;
+        let Ok(members) = awake.time(me.members()).await else {
+            awake.time(sleep(VOTER_POLL)).await;
             continue;
         };
         spared.retain(|id, _| members.iter().any(|member| member.id == *id));
@@ -33,11 +35,11 @@ pub async fn remove(config: &Config, me: &EtcdMember, others: &[EtcdMember]) -> 
                     "{:?} is not in --members, and is removed once it has stopped",
                     member.peer_urls
                 );
-                Instant::now() + grace
+                awake.elapsed() + grace
             });
             if is_running(member).await {
-                *until = Instant::now() + GRACE;
-            } else if *until <= Instant::now()
+                *until = awake.elapsed() + GRACE;
+            } else if *until <= awake.elapsed()
                 && join_all(others.iter().map(EtcdMember::probe)).await.iter().all(Result::is_ok)
                 && me.remove(member.id).await.is_ok()
             {
@@ -45,7 +47,7 @@ pub async fn remove(config: &Config, me: &EtcdMember, others: &[EtcdMember]) -> 
             }
         }
         is_first_look = false;
-        sleep(VOTER_POLL).await;
+        awake.time(sleep(VOTER_POLL)).await;
     }
 }
 

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
 use rustix::process::{Signal, WaitOptions, wait};
+use trimtab_net::awake::Stopwatch;
 
 use self::ray::Ray;
 use self::step::Step;
@@ -239,10 +240,10 @@ impl Launcher {
         children.into_iter().for_each(|(&pid, &(_, stop))| signal(pid, stop));
         self.ray.take().into_iter().for_each(Ray::stop);
         let outcome = sweep(&self.folder, &self.layout);
-        let deadline = Instant::now() + STOP_TIMEOUT;
+        let mut waited = Stopwatch::for_limit(STOP_TIMEOUT);
         // An error means that no child is left.
         while let Ok(reaped) = wait(WaitOptions::NOHANG)
-            && Instant::now() < deadline
+            && waited.elapsed() < STOP_TIMEOUT
         {
             if reaped.is_none() {
                 sleep(Duration::from_millis(2));
@@ -287,8 +288,8 @@ pub fn stop_servers(folder: &Folder, layout: &Layout) {
     let presence = |index| Presence::of(&folder.presences().join(Role::Server.id(index)));
     let servers = Vec::from_iter(layout.indices(Role::Server).filter_map(presence).filter(Presence::is_here));
     servers.iter().for_each(|server| signal(server.pid, Signal::TERM));
-    let deadline = Instant::now() + SAVE_TIMEOUT;
-    while servers.iter().any(|it| exists(it.pid) && !is_frozen(it.pid)) && Instant::now() < deadline {
+    let mut waited = Stopwatch::for_limit(SAVE_TIMEOUT);
+    while servers.iter().any(|it| exists(it.pid) && !is_frozen(it.pid)) && waited.elapsed() < SAVE_TIMEOUT {
         sleep(Duration::from_millis(2));
     }
 }
@@ -301,7 +302,7 @@ pub fn sweep(folder: &Folder, layout: &Layout) -> Outcome {
     let mut taken: Vec<_> =
         fs::read_dir(folder.presences()).into_iter().flatten().flatten().map(|file| file.path()).collect();
     let mut dying = Vec::new();
-    let deadline = Instant::now() + STOP_TIMEOUT;
+    let mut waited = Stopwatch::for_limit(STOP_TIMEOUT);
     loop {
         taken.retain(|file| presence::is_taken(file));
         for running in taken.iter().filter_map(|file| Presence::of(file)).filter(Presence::is_here) {
@@ -314,7 +315,7 @@ pub fn sweep(folder: &Folder, layout: &Layout) -> Outcome {
         if taken.is_empty() && dying.is_empty() {
             return Ok(());
         }
-        if Instant::now() > deadline {
+        if waited.elapsed() > STOP_TIMEOUT {
             return Err(Failure::other(format!(
                 "some processes will not stop: the holders of {taken:?}, pids {dying:?}"
             )));
