@@ -8,7 +8,7 @@ use proptest::prelude::*;
 use proptest::test_runner::{Config, TestRunner};
 use serde_json::{Value, json};
 
-use crate::security::status_of;
+use crate::security::final_status_of;
 use crate::support::{PROGRAM, Workspace, wait_for};
 
 /// One argument of a command may have 128 KiB.
@@ -73,7 +73,7 @@ fn offer(workspace: &Workspace, id: &str, route: Route, keys: &Keys) -> bool {
         Route::Api => {
             let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
             let body = json!({"id": id, "job_file": text}).to_string();
-            let status = status_of(&address, "POST", "/v1/jobs", &token, &body);
+            let status = final_status_of(&address, "POST", "/v1/jobs", &token, &body);
             assert!([200, 400, 422].contains(&status), "{status}");
             return status == 200;
         }

@@ -24,6 +24,13 @@ pub fn fork_parent_once(workspace: &Workspace, request: &Value) -> u16 {
     wait_for("the fork's outcome", || Some(ask()).filter(|&status| status != 202))
 }
 
+/// Likewise, but with those repeats.
+fn fork_parent(workspace: &Workspace, request: &Value) -> u16 {
+    wait_for("an answer other than 503", || {
+        Some(fork_parent_once(workspace, request)).filter(|&it| it != 503)
+    })
+}
+
 /// The `trimtab fork` command that a refusal suggests.
 pub fn suggested_fork(workspace: &Workspace, line: &str) -> String {
     let refused = workspace.try_run(line);
@@ -278,7 +285,7 @@ fn a_fork_that_wants_more_copies_than_its_parent_has_them_when_it_is_confirmed()
     workspace.run("cluster up --dir pool --hosts 2 --no-restart");
     workspace.run(&format!("submit job.toml --dir pool --id parent {KEPT}"));
     let request = |id| json!({"id": id, "step": 3, "set": ["save.copies=3", "hosts=3"]});
-    assert_eq!(fork_parent_once(&workspace, &request("refused")), 422, "there is no third host");
+    assert_eq!(fork_parent(&workspace, &request("refused")), 422, "there is no third host");
     workspace.run("cluster up --dir pool --hosts 3 --no-restart");
     let third = workspace.process("pool", "h2").pid;
     signal(third, Signal::KILL);
@@ -329,7 +336,7 @@ fn a_fork_is_refused_with_the_cause_while_too_few_hosts_are_in_service() {
     workspace.run("cluster up --dir pool --hosts 2");
     workspace.run("submit job.toml --dir pool --id parent");
     workspace.run("drain h1 --no-wait --dir pool");
-    assert_eq!(fork_parent_once(&workspace, &json!({})), 409);
+    assert_eq!(fork_parent(&workspace, &json!({})), 409);
     let refused = workspace.try_run("fork parent --dir pool --id fork");
     assert!(refused.stderr.contains("only 1 can take files (host h1 is draining)"), "{refused:?}");
     workspace.run("drain h1 --undo --dir pool");

@@ -6,7 +6,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
 
-use crate::security::{add_user, claim_id, status_of};
+use crate::security::{add_user, claim_id, final_status_of};
 use crate::support::{Background, Process, Workspace, wait_for, wait_until};
 
 /// Asks for a job's weights, and reads no more than the status of the answer.
@@ -34,7 +34,7 @@ fn unread_downloads_block_nobody_else_and_end_when_their_user_is_revoked() {
 
     let address = workspace.process("pool", "s0").address;
     let mut unread: Vec<_> = (0..20).map(|_| begin_download(&address, "adas", &ada)).collect();
-    assert_eq!(status_of(&address, "GET", "/v1/jobs/bos/export/model.safetensors", &bo, ""), 200);
+    assert_eq!(final_status_of(&address, "GET", "/v1/jobs/bos/export/model.safetensors", &bo, ""), 200);
 
     unread.retain(|(_, has_begun)| *has_begun);
     assert!((1..20).contains(&unread.len()));
@@ -87,10 +87,8 @@ fn stops_alone(workspace: &Workspace, hosts: &mut [Background], keys: &str, stat
     workspace.ask("submit job.toml --no-wait --id neighbour --hosts 2 --set steps=3000");
     workspace.saves_on("neighbour", 2);
     workspace.ask(&format!("submit job.toml --no-wait --id greedy --hosts 2 {keys}"));
-    let status = wait_for("the greedy job to end", || {
-        let has_stopped =
-            |it: &serde_json::Value| ["failed", "done", state].iter().any(|end| it["state"] == *end);
-        Some(workspace.ask("status greedy")).filter(has_stopped)
+    let status = workspace.await_status("greedy", "the greedy job to end", |it| {
+        ["failed", "done", state].iter().any(|end| it["state"] == *end)
     });
     assert_eq!(status["state"], state);
     assert_eq!(workspace.ask("status neighbour")["recoveries"], serde_json::json!([]));
@@ -176,8 +174,7 @@ fn a_job_that_drops_more_than_estimated_stalls_before_it_fills_a_disk() {
 
     // It takes the neighbour's disks too, and must still leave room on each.
     workspace.try_run("cancel neighbour --dir pool");
-    wait_until("the greedy job to fill the pool", || {
-        let status = workspace.ask("status greedy");
+    workspace.await_status("greedy", "the greedy job to fill the pool", |status| {
         let says = |words| status["reason"].as_str().is_some_and(|reason| reason.contains(words));
         status["state"] == "stalled" && (says("2 more are full") || says("3 more are full"))
     });
@@ -202,10 +199,8 @@ fn a_host_keeps_its_own_writes_within_its_disk_limit() {
          --set model.expert_width=1 --set model.layers=1 --set tokens_per_step=65536 --set steps=60 \
          --set balance.overflow=drop",
     );
-    let status = wait_for("the job to stop", || {
-        let is_full =
-            |it: &serde_json::Value| it["reason"].as_str().is_some_and(|why| why.contains("disk space"));
-        Some(workspace.ask("status greedy")).filter(|it| it["state"] == "done" || is_full(it))
+    let status = workspace.await_status("greedy", "the job to stop", |it| {
+        it["state"] == "done" || it["reason"].as_str().is_some_and(|why| why.contains("disk space"))
     });
     assert_eq!(status["state"], "stalled", "{status}");
 }

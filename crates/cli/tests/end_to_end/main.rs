@@ -42,6 +42,7 @@ mod save_every;
 mod security;
 mod spikes;
 mod spot;
+mod standstills;
 mod stuck_verify;
 mod support;
 mod sweep;

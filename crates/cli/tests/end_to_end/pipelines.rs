@@ -27,7 +27,7 @@ fn a_pipeline_shows_its_progress_survives_a_loss_and_is_verified_by_several_host
         (status["saved_step"] != 0 && 0.0 < share && share < 1.0).then_some(())
     });
     drop(hosts.remove(1));
-    wait_until("the job to be done", || workspace.ask("status deep")["state"] == "done");
+    workspace.await_status("deep", "the job to be done", |it| it["state"] == "done");
 
     let records = workspace.run("steps deep --dir pool");
     assert_eq!(digests(&records), workspace.solo_digests(MODEL));

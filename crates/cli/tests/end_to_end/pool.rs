@@ -22,6 +22,18 @@ impl Workspace {
         self.ask(&format!("status {job}"))["saved_step"].as_u64().unwrap()
     }
 
+    /// The first status of a job that is the `wanted` one. It gives up only once the job saves no more steps, so the job must be finite.
+    pub fn await_status(&self, job: &str, what: &str, wanted: impl Fn(&Value) -> bool) -> Value {
+        let mut saved_step = None;
+        loop {
+            let is_news = |status: &Value| wanted(status) || status["saved_step"].as_u64() > saved_step;
+            match wait_for(what, || Some(self.ask(&format!("status {job}"))).filter(is_news)) {
+                status if wanted(&status) => return status,
+                status => saved_step = status["saved_step"].as_u64(),
+            }
+        }
+    }
+
     /// Waits until the job's newest step was trained on exactly so many hosts, and gives them.
     pub fn saves_on(&self, job: &str, count: usize) -> Vec<String> {
         let from = self.saved_step(job) + 1;

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-use crate::security::{add_user, claim_id, operations, status_of};
+use crate::security::{add_user, claim_id, final_status_of, operations};
 use crate::support::{Workspace, wait_for};
 
 #[test]
@@ -38,7 +38,7 @@ fn an_estimate_is_not_made_against_another_users_job() {
     let job_file = format!("steps = 1\ndata.path = {:?}", workspace.path("data"));
     for (id, status) in [("first", 409), ("unused", 200)] {
         let body = serde_json::json!({"id": id, "job_file": job_file}).to_string();
-        assert_eq!(status_of(&address, "POST", "/v1/estimates", &bo, &body), status);
+        assert_eq!(final_status_of(&address, "POST", "/v1/estimates", &bo, &body), status);
     }
 }
 
@@ -56,7 +56,7 @@ fn a_token_that_is_revoked_during_a_wait_gets_no_later_step() {
         stream
     });
     // One thread takes requests in their order, so those two have passed the first check when a later one is answered.
-    assert_eq!(status_of(&address, "GET", "/v1/jobs/held", &bo, ""), 200);
+    assert_eq!(final_status_of(&address, "GET", "/v1/jobs/held", &bo, ""), 200);
     workspace.ask("user revoke bo");
     workspace.ask("resume held");
     for mut stream in waiting {
@@ -77,7 +77,7 @@ fn without_a_data_root_only_an_administrator_names_folders() {
     for (user, status) in [("ada", 403), ("bo --admin", 200)] {
         let token = add_user(&workspace, user);
         for path in ["/v1/estimates", "/v1/jobs"] {
-            assert_eq!(status_of(&address, "POST", path, &token, &body), status, "{user} {path}");
+            assert_eq!(final_status_of(&address, "POST", path, &token, &body), status, "{user} {path}");
         }
     }
 }

@@ -38,6 +38,13 @@ pub fn status_of(address: &str, method: &str, path: &str, token: &str, body: &st
     })
 }
 
+/// The status of a request that is also repeated after a 503, as docs/reference/api.md tells clients to.
+pub fn final_status_of(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
+    wait_for("an answer other than 503", || {
+        Some(status_of(address, method, path, token, body)).filter(|&it| it != 503)
+    })
+}
+
 fn attempt(address: &str, method: &str, path: &str, token: &str, body: &str) -> u16 {
     let (headers, mut stream) = (headers(address, method, token), TcpStream::connect(address).unwrap());
     // A server that has refused may stop reading.
@@ -104,13 +111,13 @@ fn a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job() {
     for (method, path) in operations("adas") {
         let body = if path.starts_with("/v1/users") { r#"{"user": "eve"}"# } else { "" };
         for token in ["", "tt_ada_", &forged, &revoked] {
-            assert_eq!(status_of(&address, &method, &path, token, body), 401, "{method} {path}");
+            assert_eq!(final_status_of(&address, &method, &path, token, body), 401, "{method} {path}");
         }
         if !open_to_users.contains(&format!("{method} {}", path.split('?').next().unwrap()).as_str()) {
-            assert_eq!(status_of(&address, &method, &path, &bo, body), 403, "{method} {path}");
+            assert_eq!(final_status_of(&address, &method, &path, &bo, body), 403, "{method} {path}");
         }
     }
-    assert_eq!(status_of(&address, "POST", "/v1/jobs", &bo, &" ".repeat(2_100_000)), 413);
+    assert_eq!(final_status_of(&address, "POST", "/v1/jobs", &bo, &" ".repeat(2_100_000)), 413);
     claim_id(&mut workspace, &bo);
     let takeover =
         workspace.try_run("submit job.toml --id adas --no-wait --set steps=1000000 --set priority=-9");

@@ -135,7 +135,7 @@ fn the_id_that_an_earlier_client_proposes_adds_no_member_and_two_pools_share_no_
     let hash = blake3::hash(format!("{job_file} None").as_bytes()).to_hex();
     let body = serde_json::json!({"id": format!("j123456-{hash:.8}"), "job_file": job_file}).to_string();
     let (address, token) = (workspace.process("pool", "s0").address, workspace.listing("pool").token);
-    assert_eq!(crate::security::status_of(&address, "POST", "/v1/jobs", &token, &body), 200);
+    assert_eq!(crate::security::final_status_of(&address, "POST", "/v1/jobs", &token, &body), 200);
     assert_eq!(workspace.run("sweep show small --dir pool").len(), 2);
 }
 
