@@ -74,3 +74,4 @@
 | [E40](e40-files-that-fit-on-too-few-disks.md) | A restore whose files fitted on too few disks failed only after it had written some. |
 | [KP5](kp5-a-muon-jobs-earlier-arithmetic.md) | `restore --job-file` refused the file of an earlier job with Muon. |
 | [WD3](wd3-a-manifest-of-a-kept-step.md) | A job that was restored at a kept step cannot get its manifest back (open). |
+| [An id](a-fork-takes-the-id-of-a-restore.md) | A fork took the id of a restore that a change of leader had cut short. |

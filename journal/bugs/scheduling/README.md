@@ -86,3 +86,4 @@
 | [LG3](lg3-a-slow-holder-of-frozen-weights.md) | An idle host that only had frozen weights set a job's pace (open). |
 | [Busy disks](sound-hosts-with-busy-disks.md) | Sound hosts are left out when all disks slow down at once (open). |
 | [Narrow heads](a-threads-memory-with-narrow-heads.md) | The planner counted too little memory for a thread. |
+| [ST5](../../decisions/scheduling/time-spent-awake.md) | A leader that had stood still set its hosts aside, and a pause of the whole machine ended its term. |

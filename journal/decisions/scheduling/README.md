@@ -19,3 +19,4 @@
 | [adopting-generations](adopting-generations.md) | A new leader lets running generations go on, and learns which hosts were set aside. |
 | [four-thousand-hosts](four-thousand-hosts.md) | What grew with the square of the hosts on the leader, and what replaced it. |
 | [sweeps](sweeps.md) | A sweep is a section of its jobs' files, and the leader cancels those that diverge or fall 15% behind. |
+| [time-spent-awake](time-spent-awake.md) | A process that has stood still blames nobody for that time. |

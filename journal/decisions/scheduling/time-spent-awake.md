@@ -1,0 +1,45 @@
+# Timeouts count time spent awake
+
+**The problem.** A virtual machine is paused for seconds now and then. Under pauses of up to 7 s, 13 of 226 end-to-end tests failed, and the cliff was at 4 s.
+Every process woke with its timers overdue. The leader dropped its hosts, the hosts dropped their leader, a standby took the lease, and calls for files failed.
+The leader, now without hosts, could not clear the lapse of its lease, and ended its term. The mesh and the job's process already counted their own ticks, and were not affected.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Stop the tests' clock during a pause, with a preloaded library | Eight fragile tests failed 1 of 24 runs instead of 8. Refused, since users' machines pause too. |
+| Longer timeouts | Not built. It only moves the cliff, and every real fault then costs more. |
+| One clock for each process, kept by a ticking task | Not built. The simulator's processes share a thread, so it would have to be passed to every connection and client. |
+| A grace period if a timeout fires late | Not built. A pause that ends just before the deadline makes no timer late. |
+| **Each wait ticks for itself** ([`awake.rs`](../../../crates/net/src/awake.rs)) | Chosen. It needs no shared state and only `tokio::time`, and it replaces `tokio::time::timeout` by an import. |
+
+A tick is an eighth of the limit, between 0.1 and 1 s. A gap counts as two ticks at most. If it counted as none, a process that runs only in short bursts would wait for a dead peer for ever.
+
+## What uses it, and what must not
+
+It times connections, handshakes, probes, calls for files and disks, listings, witnesses, the store's retries, a standby's wait for the lease, the client, and the launcher's waits.
+
+Real time stays wherever another process may act meanwhile: the leader's own `Tenure`, the three seconds for which it counts a host as its follower, and notices.
+So a leader that has stood still for 4 s still has a lapse. It clears that as before, from the store and a majority's disks, which now works because it still has its hosts. A request waits up to 1 s for that before it gets 503.
+A standby and a host can only become later in leaving a leader, which is the safe side.
+
+Two further ways to blame a host needed their own fixes:
+
+- **Losses.** If the leader alone stands still, its hosts really leave it. It counted those losses against them, so after a few standstills stable hosts were set aside, and steps were saved without them (ST5).
+  A host's first loss just after a standstill of 3 s is now not counted.
+- **Slow parts.** A host that was writing when the pause struck reported a call of 7 s, and its idle neighbours did not. The time for which a process was stopped is now taken off its disk's and its processor's. It still counts as a stopped process, if the others were not stopped.
+
+## Results
+
+In the simulator, a pause of everything for 4.5 s used to cost the term or the generation. Pauses of 2 to 30 s now cost neither, with 48 seeds.
+
+## What failed, and what it costs
+
+- The first `timeout` was an async function around another. Each held a copy of the work, and the compiler gave up on the depth of the fork's handler. The work is now boxed.
+- A simulated leader that stood still for 3.6 to 5 s, six times, set no host aside even before the change, with 16 seeds and lengths. So that test was dropped for one of the state alone.
+- A wait wakes up to eight times, or once a second. A process that was stopped notices a dead peer up to one limit after it wakes, and not at once. One that keeps stopping is slower to take over a lease.
+- Calls to the metadata store keep their real timeouts. They blame nobody, and are repeated.
+- A pause of only some processes is a real fault to the others. Tests that demand a run without any recovery still fail under such pauses, and were not weakened.
+
+**Tests.** `standstills.rs` of the simulator and of the end-to-end tests, `hosts_that_leave_a_server_which_stands_still_are_not_set_aside`, and `a_disk_is_not_slow_for_the_time_that_its_process_stood_still`.
