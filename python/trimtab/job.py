@@ -210,8 +210,8 @@ class Job:
 
         with tempfile.TemporaryDirectory() as folder:
             with warnings.catch_warnings():
-                # The bias is loaded below.
-                warnings.filterwarnings("ignore", ".*Loaded by transformers alone", TrimtabWarning)
+                # The bias is loaded below, and no other program gets this folder.
+                warnings.filterwarnings("ignore", ".*Loaded by transformers alone|vLLM", TrimtabWarning)
                 self.export(folder, step)
             if not os.path.exists(os.path.join(folder, "tokenizer.json")):
                 raise TrimtabError("the tokenizer is kept with the job's data; put that back, or export")

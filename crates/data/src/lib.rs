@@ -48,6 +48,6 @@ pub use roots::{DataRoots, Opener, follow_links, is_private, name_of, open_witho
 pub use s3::{S3File, canonical_s3_url, is_s3, s3_settings};
 pub use sequence::Sequence;
 pub use skips::SkipSteps;
-pub use special_tokens::{SpecialTokens, Token};
+pub use special_tokens::{SpecialTokens, Token, with_post_processor};
 pub use staging::StagedFolder;
 pub use writer::{DatasetWriter, write_synthetic};

@@ -157,14 +157,26 @@ impl PostProcessor {
         };
         let rest =
             if others.is_empty() { Value::Null } else { json!({"type": "Sequence", "processors": others}) };
-        // `text` is a part of the file.
-        let start = text.as_ptr().addr() - tokenizer_json.as_ptr().addr();
-        let json_without =
-            [&tokenizer_json[..start], rest.to_string().as_bytes(), &tokenizer_json[start + text.len()..]]
-                .concat();
+        let json_without = with_post_processor(tokenizer_json, &rest.to_string())?;
         let first_token = first_token.as_u64().and_then(|id| id.try_into().ok());
         Some(Self { first_token, json_without })
     }
+}
+
+/// A `tokenizer.json` with this JSON as its post-processor. `None` if it has no such key.
+pub fn with_post_processor(tokenizer_json: &[u8], post_processor: &str) -> Option<Vec<u8>> {
+    #[derive(Deserialize)]
+    struct Tokenizer<'a> {
+        #[serde(borrow)]
+        post_processor: &'a RawValue,
+    }
+    let old = serde_json::from_slice::<Tokenizer>(tokenizer_json).ok()?.post_processor.get();
+    let parsed = |text| serde_json::from_str::<Value>(text).ok();
+    let is_same = old.len() <= POST_PROCESSOR_BYTES_MAX && parsed(old) == parsed(post_processor);
+    let new = if is_same { old } else { post_processor };
+    // `old` is a part of the file.
+    let start = old.as_ptr().addr() - tokenizer_json.as_ptr().addr();
+    Some([&tokenizer_json[..start], new.as_bytes(), &tokenizer_json[start + old.len()..]].concat())
 }
 
 /// The token that a `tokenizer.json` keeps whole wherever it finds `text`.

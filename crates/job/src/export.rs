@@ -67,10 +67,24 @@ impl TensorFile {
         job.separable_adapters().map(|_| Self { has_only_adapters: true, ..Self::of_model(job, dtype) })
     }
 
-    /// Its header, its whole size, and the values that follow the header.
-    pub fn plan(&self) -> Result<(Vec<u8>, u64, Vec<Run>), JobError> {
+    /// The chunks of the biases for which the model's class has no tensor.
+    pub fn chunks_of_added_biases(&self) -> Result<Vec<u32>, JobError> {
+        let model = self.job.spec.own_model()?.filter(|_| !self.job.spec.absorbs_bias());
+        let is_added = |&(layer, _): &(usize, u32)| {
+            model.as_ref().is_some_and(|model| model.parts_of(Vector::Bias(layer)).any(|it| it.is_added))
+        };
+        Ok(self.chunks.controllers().enumerate().filter(is_added).map(|(_, chunk)| chunk).collect())
+    }
+
+    /// Whether such a `saved` chunk changes any choice of an expert.
+    pub fn is_biased(&self, chunk: u32, saved: &[u8]) -> Result<bool, ExportError> {
+        Ok(self.values(chunk, saved, &[])?.iter().any(|&value| value != 0.0))
+    }
+
+    /// Its header, its whole size, and the values that follow the header. The biases in the chunks `left_out` get no tensor.
+    pub fn plan(&self, left_out: &[u32]) -> Result<(Vec<u8>, u64, Vec<Run>), JobError> {
         if !self.has_only_adapters {
-            return plan_of_model(&self.job, &self.chunks, self.dtype);
+            return plan_of_model(&self.job, &self.chunks, self.dtype, left_out);
         }
         let (mut tensors, mut runs) = (TensorList::new(), Vec::new());
         for piece in self.chunks.buckets().map(|bucket| bucket.index() as u32) {
@@ -119,7 +133,11 @@ impl TensorFile {
         saved: &[u8],
         adapters: &[f32],
     ) -> Result<Bytes, ExportError> {
-        let values = match self.chunks.get(piece) {
+        Ok(Bytes::from(dtype.encode(&self.values(piece, saved, adapters)?)).slice(bytes))
+    }
+
+    fn values(&self, piece: u32, saved: &[u8], adapters: &[f32]) -> Result<Vec<f32>, ExportError> {
+        Ok(match self.chunks.get(piece) {
             _ if self.has_only_adapters => self.group(piece).values(adapters),
             Some(Content::Controller { layer }) => {
                 let controller =
@@ -127,8 +145,7 @@ impl TensorFile {
                 controller.map_err(|_| self.misfit(piece))?.bias().to_vec()
             }
             _ => self.merged(piece, self.weights(piece, saved)?, adapters),
-        };
-        Ok(Bytes::from(dtype.encode(&values)).slice(bytes))
+        })
     }
 
     fn merged(&self, chunk: u32, mut weights: Vec<f32>, mut adapters: &[f32]) -> Vec<f32> {
@@ -159,6 +176,7 @@ fn plan_of_model(
     job: &Job,
     chunks: &Chunks,
     dtype: ExportDtype,
+    left_out: &[u32],
 ) -> Result<(Vec<u8>, u64, Vec<Run>), JobError> {
     let (tensors, runs) = exported_tensors(job, chunks)?;
     let first_bias = tensors.len() - if job.spec.absorbs_bias() { 0 } else { chunks.controllers().len() };
@@ -171,6 +189,10 @@ fn plan_of_model(
         let (_, tensors, ranges) = &mut parts[usize::from(!stays_exact)];
         let start = end;
         end += shape.iter().product::<usize>();
+        let layer = index.checked_sub(first_bias);
+        if layer.is_some_and(|layer| left_out.contains(&(chunks.controllers().start + layer as u32))) {
+            continue;
+        }
         match ranges.last_mut() {
             Some(last) if last.end == start => last.end = end,
             _ => ranges.push(start..end),

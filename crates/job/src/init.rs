@@ -44,6 +44,7 @@ impl JobSpec {
             let init = init.bind(self, &folder, data, false)?;
             let mut base = BaseModel::read(
                 &folder,
+                &init.path,
                 data.special_tokens().chat_template.is_some(),
                 init_tokenizer::pads_left(&folder)?,
             )?;
@@ -81,11 +82,43 @@ impl Job {
         }
         // Another model of the same sizes may have taken its place.
         init.check_digest(&folder.digest(self.spec.tensors_from(&folder, self.vocab).ok()?).ok()?).ok()?;
+        Some(Self {
+            spec: JobSpec { base: Some(self.read_base(&folder, roots)?), ..self.spec.clone() },
+            ..self.clone()
+        })
+    }
+
+    /// What its base model declared. What an earlier release did not store of side files comes from the folder, if that
+    /// still has the same settings.
+    pub fn base_model(&self, roots: &DataRoots) -> BaseModel {
+        let stored = self.spec.base.clone().unwrap_or_default();
+        let completed = || {
+            // A fork has no `[init]`.
+            let path =
+                self.spec.init.as_ref().map(|it| &it.path).or(stored.adapted.as_ref().map(|it| &it.path));
+            let path = path.filter(|_| !stored.has_side_files())?;
+            let folder = ModelFolder::open_with(path, open_file(&self.opener(roots))).ok()?;
+            stored.completed_from(self.read_base(&folder, roots)?)
+        };
+        completed().unwrap_or(stored)
+    }
+
+    /// The contents of a side file of its base model, if that had it.
+    pub fn side_file(&self, name: &str, roots: &DataRoots) -> Result<Option<Vec<u8>>, JobError> {
+        let open = open_file(&self.opener(roots));
+        // Completing a job takes a pass over the folder's weights.
+        let has_file = self
+            .spec
+            .init
+            .as_ref()
+            .is_some_and(|init| self.spec.base.is_none() && open(&init.path.join(name)).is_ok());
+        let completed = has_file.then(|| self.with_settings_of_its_folder(roots)).flatten();
+        Ok(completed.as_ref().unwrap_or(self).base_model(roots).side_file(name, &open)?)
+    }
+
+    fn read_base(&self, folder: &ModelFolder, roots: &DataRoots) -> Option<BaseModel> {
         let has_template = self.open_data(roots).is_ok_and(|it| it.special_tokens().chat_template.is_some());
-        let mut job = self.clone();
-        job.spec.base =
-            Some(BaseModel::read(&folder, has_template, init_tokenizer::pads_left(&folder).ok()?).ok()?);
-        Some(job)
+        BaseModel::read(folder, folder.path(), has_template, init_tokenizer::pads_left(folder).ok()?).ok()
     }
 }
 

@@ -140,7 +140,9 @@ impl JobSpec {
 
     /// The first protocol whose processes can read all its keys, unless those of protocol 14 can.
     pub fn protocol_needed(&self) -> Option<u32> {
-        let of_keys = self.data.doubt.as_ref().map(|_| 16).or(self.has_keys_of_protocol_15().then_some(15));
+        let has_keys_of_protocol_16 =
+            self.data.doubt.is_some() || self.base.as_ref().is_some_and(BaseModel::has_side_files);
+        let of_keys = has_keys_of_protocol_16.then_some(16).or(self.has_keys_of_protocol_15().then_some(15));
         of_keys.max(self.rules.protocol_needed().filter(|&protocol| protocol > 14))
     }
 

@@ -46,3 +46,5 @@
 | [IN10](in10-the-settings-of-another-model.md) | An early job's export took the settings of another model. |
 | [KP3](kp3-an-export-in-bf16-made-again.md) | A step's export in bf16 has other weights than `1e2aad9c` gave it. |
 | [CA9](ca9-a-forks-rounded-base.md) | The export of a fork's adapters did not see that its base was rounded. |
+| [OU9, OU10](ou9-ou10-keys-of-other-readers.md) | transformers 4 and vLLM computed another model from an export. |
+| [What an export lost](what-an-export-lost-of-its-base.md) | An export lost its base's BOS token and side files, and gained tensors of zeros. |

@@ -4,7 +4,7 @@
 //! - A name is pinned to the commit that it meant when it was first fetched, so a job file goes on meaning the same weights.
 //! - A file appears only once it is whole, and a model whose files are all there needs no network.
 //! - The folder has every file that decides which weights and tokens transformers takes, so it is judged like any other.
-//!   Offline, it may lack the further chat templates, which earlier releases did not fetch.
+//!   Offline, it may lack the further chat templates and the side files, which earlier releases did not fetch.
 //! - Only settings, the tokenizer and safetensors are fetched, and no name from the hub leads out of the folder.
 
 mod cut_short;
@@ -21,7 +21,7 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use trimtab_data::{TOKENIZER_FILE, pretrained};
 use trimtab_launcher::failure::{Failure, Outcome};
-use trimtab_model::weights::{ExportFile, INDEX_FILE};
+use trimtab_model::weights::{ExportFile, INDEX_FILE, side_files};
 
 use self::partial::Partial;
 pub use self::settings::CACHE_VARIABLE;
@@ -98,6 +98,7 @@ impl HubName {
         let is_needed = |name: &&str| {
             settings.iter().any(|file| file.name() == *name)
                 || pretrained::is_of_a_tokenizer(name)
+                || is_side_file(name)
                 || pretrained::is_older_vocabulary(name) && snapshot.listed(TOKENIZER_FILE).is_none()
         };
         snapshot
@@ -246,7 +247,9 @@ impl Snapshot {
                 let theirs = listed.and(self.name.in_cache_of_transformers());
                 match theirs.and_then(|(_, folder)| File::open(folder.join(name)).ok()) {
                     Some(file) => write(&to, file)?,
-                    None if name.starts_with(pretrained::TEMPLATES_FOLDER) => {
+                    None if name.starts_with(pretrained::TEMPLATES_FOLDER)
+                        || is_side_file(name) && self.listed(TOKENIZER_FILE).is_some() =>
+                    {
                         tracing::warn!(
                             "HF_HUB_OFFLINE forbids fetching {url}, so what you make of this model lacks it"
                         );
@@ -265,6 +268,10 @@ impl Snapshot {
         cut_short::set_mark(&mark);
         Ok(())
     }
+}
+
+fn is_side_file(name: &str) -> bool {
+    side_files().any(|it| it == name)
 }
 
 fn offline(url: &str) -> Failure {

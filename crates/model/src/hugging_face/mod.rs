@@ -1,5 +1,6 @@
 //! The built-in model's `config.json`. This file has the keys that all [families](crate::Family) share.
 
+mod other_readers;
 mod reader;
 mod rope;
 #[cfg(test)]
@@ -8,6 +9,7 @@ mod tests;
 use serde_json::{Value, json};
 
 use crate::{Family, ModelConfig};
+pub use other_readers::{add_keys_of_other_readers, setting_that_vllm_ignores};
 pub(crate) use reader::ConfigReader;
 pub use reader::Unsupported;
 

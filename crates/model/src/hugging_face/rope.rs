@@ -3,6 +3,7 @@
 use serde_json::{Map, Value, json};
 
 use super::{ConfigReader, Unsupported, joined};
+use crate::weights::same_config::are_equal;
 use crate::{ModelConfig, RopeScaling};
 
 const THETA: &str = "rope_theta";
@@ -66,4 +67,24 @@ pub(super) fn write(config: &ModelConfig) -> Value {
         json[PART] = json!(part);
     }
     json
+}
+
+/// transformers 4 ignores `rope_parameters`. This spells the table that counts in the older way too.
+pub(super) fn add_older_keys(keys: &mut Map<String, Value>) {
+    let table = |name| keys.get(name).and_then(Value::as_object).filter(|it| !it.is_empty()).cloned();
+    let older = table("rope_scaling");
+    let Some(mut table) = older.clone().or(table("rope_parameters")) else { return };
+    // The older way has no place for a table for each kind of layer.
+    if table.values().any(Value::is_object) {
+        return;
+    }
+    for key in [THETA, PART] {
+        let Some(value) = table.remove(key).filter(|it| !it.is_null()) else { continue };
+        if keys.get(key).is_none_or(|top| !are_equal(top, &value)) {
+            keys.insert(key.into(), value);
+        }
+    }
+    if older.is_none() && table.iter().any(|(_, value)| value != "default") {
+        keys.insert("rope_scaling".into(), table.into());
+    }
 }

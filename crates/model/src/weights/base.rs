@@ -1,16 +1,17 @@
 //! What the folder of a job's initial weights declared beside them, such as its context length and how to generate text.
 //!
 //! Invariants:
-//! - It is read once, when the job is submitted, and is stored with the job. No export needs the folder.
+//! - It is read once, when the job is submitted, and is stored with the job. Only a large side file is not.
 //! - An export keeps every key, except those that describe the folder's own files and those that the job has changed.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use crate::weights::same_config::scales_rope;
-use crate::weights::{ExportFile, FolderError, ModelFolder};
+use crate::weights::side_files::SideFiles;
+use crate::weights::{ExportFile, FolderError, ModelFolder, OpenFile, parse_json};
 
 type Keys = Map<String, Value>;
 
@@ -27,7 +28,9 @@ const FILE_KEYS: [&str; 6] =
 /// These count the layers for multi-token prediction, which a job does not load.
 const PREDICTION_KEYS: [&str; 3] = ["num_nextn_predict_layers", "num_mtp_layers", "mtp_num_hidden_layers"];
 /// The keys of `tokenizer_config.json` that change no token of a text. The others come from the job's data.
-const TOKENIZER_KEYS: [&str; 4] = ["model_max_length", "padding_side", "truncation_side", TEMPLATE];
+const TOKENIZER_KEYS: [&str; 6] =
+    ["model_max_length", "padding_side", "truncation_side", "processor_class", BOS, TEMPLATE];
+const BOS: &str = "bos_token";
 
 /// The settings of the model that a job starts from. Each is the text of a JSON object, since TOML has no null.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +39,8 @@ pub struct BaseModel {
     config: Option<String>,
     generation_config: Option<String>,
     tokenizer_config: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    side_files: Option<String>,
     /// Only for a job with adapters.
     pub adapted: Option<AdaptedFolder>,
 }
@@ -51,10 +56,21 @@ pub struct AdaptedFolder {
 }
 
 impl BaseModel {
-    /// The folder's chat template is kept only if the job's data has none. `pads_left` is the default of its tokenizer's class.
-    pub fn read(folder: &ModelFolder, data_has_template: bool, pads_left: bool) -> Result<Self, FolderError> {
+    /// The folder's chat template is kept only if the job's data has none. `path` is where the job finds the folder, and
+    /// `pads_left` is the default of its tokenizer's class.
+    pub fn read(
+        folder: &ModelFolder,
+        path: &Path,
+        data_has_template: bool,
+        pads_left: bool,
+    ) -> Result<Self, FolderError> {
         let mut tokenizer = folder.keys_in(ExportFile::TokenizerConfig)?.unwrap_or_default();
         tokenizer.retain(|key, value| TOKENIZER_KEYS.contains(&key.as_str()) && !value.is_null());
+        let older = folder.text_in("special_tokens_map.json")?.and_then(|it| parse_json(it.as_bytes()).ok());
+        let bos = tokenizer.remove(BOS).unwrap_or(older.unwrap_or_default()[BOS].clone());
+        if let Some(text) = bos.as_str().or(bos["content"].as_str()) {
+            tokenizer.insert(BOS.into(), text.into());
+        }
         if pads_left {
             tokenizer.entry("padding_side").or_insert(json!("left"));
         }
@@ -80,7 +96,37 @@ impl BaseModel {
             )));
         }
         let [config, generation_config, tokenizer_config] = texts;
-        Ok(Self { config, generation_config, tokenizer_config, adapted: None })
+        let side_files =
+            SideFiles::read(folder, path.into(), !data_has_template)?.map(|it| json!(it).to_string());
+        Ok(Self { config, generation_config, tokenizer_config, side_files, adapted: None })
+    }
+
+    /// Whether it has stored anything of the tokenizer's post-processor or of side files. Earlier releases did not.
+    pub fn has_side_files(&self) -> bool {
+        self.side_files.is_some()
+    }
+
+    /// With what earlier releases did not store, if `again` was read from the folder of the same model.
+    pub fn completed_from(&self, again: Self) -> Option<Self> {
+        let (tokenizer_config, side_files) = (again.tokenizer_config, again.side_files);
+        let mut tokenizer = keys(&tokenizer_config);
+        tokenizer.extend(keys(&self.tokenizer_config));
+        let tokenizer_config = Some(Value::Object(tokenizer).to_string());
+        (again.config == self.config).then(|| Self { tokenizer_config, side_files, ..self.clone() })
+    }
+
+    /// The JSON of its tokenizer's post-processor, which puts tokens such as BOS around a text, if it has a tokenizer.
+    pub fn post_processor(&self) -> Option<String> {
+        self.stored_side_files().post_processor
+    }
+
+    /// The contents of one of its [side files](super::side_files), if it had that.
+    pub fn side_file(&self, name: &str, open: &OpenFile) -> Result<Option<Vec<u8>>, FolderError> {
+        self.stored_side_files().contents(name, open)
+    }
+
+    fn stored_side_files(&self) -> SideFiles {
+        self.side_files.as_ref().and_then(|text| serde_json::from_str(text).ok()).unwrap_or_default()
     }
 
     /// For a fork that changes RoPE's base, wherever this version of `config.json` has that.
@@ -130,7 +176,12 @@ impl BaseModel {
     }
 
     pub(super) fn add_to_tokenizer_config(&self, config: &mut Value) {
-        keys(&self.tokenizer_config).into_iter().for_each(|(key, value)| config[key] = value);
+        for (key, value) in keys(&self.tokenizer_config) {
+            // The data's chat template may begin with another.
+            if key != BOS || config.get(BOS).is_none() {
+                config[key] = value;
+            }
+        }
     }
 }
 

@@ -12,11 +12,12 @@ use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::hugging_face::add_keys_of_other_readers;
 use crate::torch::Code;
 use crate::weights::base::EOS;
 use crate::weights::import::has_its_tensors;
 use crate::weights::same_config::computes_with_eos;
-use crate::weights::{BaseModel, TensorList};
+use crate::weights::{BaseModel, TensorList, side_files};
 
 /// For these model types `AutoTokenizer` ignores `tokenizer_class`, and splits text in the family's own way, unless the
 /// folder brings a class of its own.
@@ -49,33 +50,39 @@ pub enum ExportFile {
     AdapterWeights,
     /// What PEFT needs beside them.
     AdapterConfig,
+    /// One of the [`side_files`] of the base model, by its name.
+    Side(&'static str),
 }
 
 impl ExportFile {
     /// The files that every export has.
     pub const ALL: [Self; 4] = [Self::Weights, Self::Config, Self::Tokenizer, Self::TokenizerConfig];
 
-    /// The others.
-    pub const OPTIONAL: [Self; 4] =
-        [Self::GenerationConfig, Self::Code, Self::AdapterWeights, Self::AdapterConfig];
+    /// Those, and the ones that only some exports have.
+    pub fn possible() -> impl Iterator<Item = Self> {
+        let optional = [Self::GenerationConfig, Self::Code, Self::AdapterWeights, Self::AdapterConfig];
+        Self::ALL.into_iter().chain(optional).chain(side_files().map(Self::Side))
+    }
 
     /// Whether it holds tensors, and so differs from step to step.
     pub fn has_tensors(self) -> bool {
         matches!(self, Self::Weights | Self::AdapterWeights)
     }
 
-    /// Whether the file at `path`, which is one of this kind, has its end. Each kind shows where that is.
+    /// Whether the file at `path`, which is one of this kind, shows that it has its end.
     pub fn is_whole_at(self, path: &Path) -> bool {
         match self {
             Self::Weights | Self::AdapterWeights => has_its_tensors(path),
             Self::Code => fs::read_to_string(path).is_ok_and(|text| Code::try_from(text).is_ok()),
+            // SentencePiece itself refuses a file that is cut short.
+            Self::Side(name) if !name.ends_with(".json") => fs::metadata(path).is_ok_and(|it| it.len() > 0),
             _ => fs::read(path).is_ok_and(|text| serde_json::from_slice::<IgnoredAny>(&text).is_ok()),
         }
     }
 
     /// The file with this [`name`](Self::name).
     pub fn named(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().chain(Self::OPTIONAL).find(|file| file.name() == name)
+        Self::possible().find(|file| file.name() == name)
     }
 
     /// The name under which transformers looks for it.
@@ -89,6 +96,7 @@ impl ExportFile {
             Self::Code => "code",
             Self::AdapterWeights => "adapter_model.safetensors",
             Self::AdapterConfig => "adapter_config.json",
+            Self::Side(name) => name,
         }
     }
 }
@@ -175,6 +183,7 @@ pub fn config_json(mut json: Value, base: &BaseModel, seq_len: usize, stop_token
     if keeps_eos || first_of_several.is_some() {
         json["trimtab"]["end_of_text"] = all;
     }
+    add_keys_of_other_readers(&mut json);
     pretty(&json)
 }
 

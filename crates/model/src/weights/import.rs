@@ -171,16 +171,9 @@ impl ModelFolder {
         open(&file).and_then(read_json).map_err(unreadable(&file))
     }
 
-    /// Whether it has a selection bias for which its class has no place, and which is not all zeros.
-    pub fn has_added_bias(&self) -> Result<bool, FolderError> {
-        for (name, (_, info)) in self.tensors.iter().filter(|(name, _)| name.ends_with(".steering.bias")) {
-            let mut bias = vec![0.0; info.shape.iter().product()];
-            self.read(name, &info.shape, 0, &mut bias)?;
-            if bias.iter().any(|&value| value != 0.0) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+    /// Whether it has a selection bias for which its class has no place.
+    pub fn has_added_bias(&self) -> bool {
+        self.tensors.keys().any(|name| name.ends_with(".steering.bias"))
     }
 
     /// Whether the folder has a tensor of this name.
@@ -244,6 +237,10 @@ impl ModelFolder {
     pub fn text_in(&self, name: &str) -> Result<Option<String>, FolderError> {
         let read = |file| String::from_utf8(read_text(file)?).map_err(io::Error::other);
         read_if_present(&self.path.join(name), &self.open, read)
+    }
+
+    pub(super) fn bytes_in(&self, name: &str) -> Result<Option<Vec<u8>>, FolderError> {
+        bytes_in(&self.path.join(name), &self.open)
     }
 
     /// The CRC-32 of the bytes of a tensor that the folder has.
@@ -436,6 +433,11 @@ fn indexed_names(folder: &Path, open: &OpenFile) -> Result<Option<BTreeSet<Strin
     });
     let names: BTreeSet<_> = names.collect::<Result<_, _>>()?;
     Ok((!names.is_empty()).then_some(names))
+}
+
+/// The contents of a file, if it exists.
+pub(super) fn bytes_in(path: &Path, open: &OpenFile) -> Result<Option<Vec<u8>>, FolderError> {
+    read_if_present(path, open, read_text)
 }
 
 fn has_file(folder: &Path, name: &str, open: &OpenFile) -> Result<bool, FolderError> {

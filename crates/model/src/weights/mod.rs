@@ -9,6 +9,7 @@ mod import;
 mod own_model;
 mod peft;
 pub(crate) mod same_config;
+mod side_files;
 mod state_dict;
 mod twin;
 mod upcycle;
@@ -25,6 +26,7 @@ pub use export::{
 pub use import::{FolderFile, INDEX_FILE, ModelFolder, OpenFile, check_needs_no_code, parse_json};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
 pub use peft::{AdapterGroup, adapter_config_json};
+pub use side_files::{PROCESSOR_FILES, PROCESSOR_TEMPLATE_FILE, side_files};
 pub use twin::{twin_tensors, with_twin_experts};
 pub use upcycle::Upcycled;
 

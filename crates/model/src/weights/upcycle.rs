@@ -88,7 +88,8 @@ impl Upcycled {
         }
         dense.check_has_only(&used)?;
         let token_ids = Map::from_iter(declared.into_iter().filter(|(key, _)| key.ends_with("_token_id")));
-        let config_json = joined(hugging_face::config_json(&config, vocab), token_ids.into());
+        let mut config_json = joined(hugging_face::config_json(&config, vocab), token_ids.into());
+        hugging_face::add_keys_of_other_readers(&mut config_json);
         let dtype = if dense.has_only_bf16() { ExportDtype::Bf16 } else { ExportDtype::F32 };
         Ok(Self { config, dense, config_json, tensors, dtype })
     }

@@ -21,7 +21,7 @@ use tokio::sync::{OnceCell, mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::files_at_once;
 use trimtab_coordinator::SavedStep;
-use trimtab_data::{DataError, DataRoots, Dataset};
+use trimtab_data::{DataError, DataRoots, Dataset, with_post_processor};
 use trimtab_job::Job;
 use trimtab_job::export::{Run, TensorFile};
 use trimtab_model::weights::{ExportDtype, ExportFile, generation_config_json, tokenizer_config_json};
@@ -50,7 +50,7 @@ struct Extent {
     get, path = "/v1/jobs/{job}/export/{file}",
     params(
         ("job" = String, Path),
-        ("file" = String, Path, description = "model.safetensors, config.json, generation_config.json, tokenizer.json, tokenizer_config.json, code, adapter_model.safetensors or adapter_config.json"),
+        ("file" = String, Path, description = "model.safetensors, config.json, generation_config.json, tokenizer.json, tokenizer_config.json, code, adapter_model.safetensors, adapter_config.json, or a side file of the base model such as preprocessor_config.json"),
         ExportQuery,
     ),
     responses((
@@ -71,13 +71,8 @@ pub(super) async fn export(
     let leader = for_step(&server.leader()?, &job, step);
     let id = find_own(&leader, &caller, &job)?.id;
     let file = ExportFile::named(&name).ok_or_else(|| {
-        ApiError::not_found(format!(
-            "an export has only {}",
-            [ExportFile::ALL, ExportFile::OPTIONAL]
-                .map(|files| files.map(ExportFile::name))
-                .concat()
-                .join(", ")
-        ))
+        let names = Vec::from_iter(ExportFile::possible().map(ExportFile::name));
+        ApiError::not_found(format!("an export has only {}", names.join(", ")))
     })?;
     let turn = server.budgets.take_turn(&caller, Work::Export)?;
     let ((opened, has_opened), (pieces, mut next_pieces)) = (oneshot::channel(), mpsc::channel(1));
@@ -153,7 +148,7 @@ async fn contents(
     conditions: &HeaderMap,
 ) -> Result<(Extent, Contents), ApiError> {
     let has_settings =
-        matches!(file, ExportFile::Config | ExportFile::GenerationConfig | ExportFile::TokenizerConfig);
+        ExportFile::ALL.contains(&file) && !file.has_tensors() || file == ExportFile::GenerationConfig;
     let completed = has_settings.then(|| saved.job().with_settings_of_its_folder(roots)).flatten();
     let job = completed.as_ref().unwrap_or(saved.job());
     let once = |bytes: Vec<u8>| stream::once(future::ok(bytes.into()));
@@ -173,12 +168,22 @@ async fn contents(
                     .ok_or_else(|| ApiError::not_found("the model has no settings for generation"))?,
             }
         }
-        ExportFile::Tokenizer => from_data(job, roots, Dataset::exported_tokenizer_json)?,
+        ExportFile::Tokenizer => match job.base_model(roots).post_processor() {
+            // A prompt begins as the base model has learnt, whatever the job's data begins with.
+            Some(theirs) => {
+                let json = from_data(job, roots, Dataset::tokenizer_json)?;
+                with_post_processor(&json, &theirs).unwrap_or(json)
+            }
+            None => from_data(job, roots, Dataset::exported_tokenizer_json)?,
+        },
+        ExportFile::Side(name) => (job.side_file(name, roots))
+            .map_err(|error| ApiError::conflict(error.to_string()))?
+            .ok_or_else(|| ApiError::not_found(format!("the job's base model has no {name}")))?,
         ExportFile::TokenizerConfig => {
             saved.check_job_file()?;
             let keys = |data: &Dataset| data.tokenizer_config();
             let config = job.config_json(None, saved.manifest().numerics).map_err(ApiError::internal)?;
-            tokenizer_config_json(from_data(job, roots, keys)?, &config, &base)
+            tokenizer_config_json(from_data(job, roots, keys)?, &config, &job.base_model(roots))
         }
         ExportFile::Code => {
             let upload =
@@ -193,7 +198,8 @@ async fn contents(
             };
             // Once the response has begun, it can no longer say why it ends.
             saved.check_readable().await?;
-            let (mut header, file_bytes, mut runs) = tensors.plan().map_err(ApiError::internal)?;
+            let left_out = unused_biases(saved, &tensors).await?;
+            let (mut header, file_bytes, mut runs) = tensors.plan(&left_out).map_err(ApiError::internal)?;
             // Another version may lay out the same step in another way.
             let entity_tag =
                 format!("\"{}-{:.16}\"", saved.manifest().digest(), blake3::hash(&header).to_hex());
@@ -211,6 +217,17 @@ async fn contents(
         }
     };
     Ok((Extent { file_bytes: whole.len() as u64, first_byte: 0, entity_tag: None }, once(whole).boxed()))
+}
+
+/// The chunks of the biases for which the class has no tensor, if all of them are zeros. Other programs refuse such tensors.
+async fn unused_biases(saved: &SavedStep, file: &TensorFile) -> Result<Vec<u32>, ApiError> {
+    let chunks = file.chunks_of_added_biases().map_err(ApiError::internal)?;
+    for &chunk in &chunks {
+        if file.is_biased(chunk, &saved.chunk(chunk).await?).map_err(ApiError::internal)? {
+            return Ok(Vec::new());
+        }
+    }
+    Ok(chunks)
 }
 
 fn weights(saved: Arc<SavedStep>, file: TensorFile, runs: Vec<Run>) -> Contents {

@@ -1,14 +1,17 @@
 //! `trimtab export`: a saved step as a folder that transformers loads.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde_json::{Value, json};
 use trimtab_data::StagedFolder;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
+use trimtab_model::hugging_face::setting_that_vllm_ignores;
 use trimtab_model::torch::Code;
-use trimtab_model::weights::{ExportFile, ModelFolder, TOKENIZER_MODULE};
+use trimtab_model::weights::{
+    ExportFile, ModelFolder, PROCESSOR_FILES, PROCESSOR_TEMPLATE_FILE, TOKENIZER_MODULE, side_files,
+};
 use trimtab_pool::ClientError;
 use trimtab_pool::api::{ExportQuery, SuspectSteps};
 
@@ -86,9 +89,14 @@ pub async fn run(Args { target, out, step, dtype, adapter }: Args, output: Outpu
         }
         fetched => fetched?,
     };
-    match fetch(ExportFile::GenerationConfig).await {
-        Ok(_) | Err(ClientError::Refused { status: 404, .. }) => {}
-        Err(error) => return Err(error.into()),
+    for file in side_files().map(ExportFile::Side).chain([ExportFile::GenerationConfig]) {
+        match fetch(file).await {
+            Ok(_) | Err(ClientError::Refused { status: 404, .. }) => {}
+            Err(ClientError::Refused { status: 409, message }) if matches!(file, ExportFile::Side(_)) => {
+                output.note(format_args!("warning: no {}: {message}", file.name()))
+            }
+            Err(error) => return Err(error.into()),
+        }
     }
     match fetch(ExportFile::Tokenizer).await {
         // Data gets moved and deleted. That must not lock the weights in.
@@ -97,12 +105,13 @@ pub async fn run(Args { target, out, step, dtype, adapter }: Args, output: Outpu
         }
         fetched => {
             fetched.and(fetch(ExportFile::TokenizerConfig).await)?;
-            if read_json(ExportFile::TokenizerConfig)?.get("auto_map").is_some() {
-                fs::write(staged.path().join(TOKENIZER_MODULE.0), TOKENIZER_MODULE.1)?;
-            }
+            add_files_for(&read_json(ExportFile::TokenizerConfig)?, staged.path())?;
         }
     }
     let config = read_json(ExportFile::Config)?;
+    if let Some(setting) = setting_that_vllm_ignores(&config) {
+        output.note(format_args!("warning: vLLM {setting}, so it computes another model from this folder"));
+    }
     let mut loader = "AutoModelForCausalLM";
     if let Some(own_model) = config.get("trimtab") {
         fetch(ExportFile::Code).await?;
@@ -111,7 +120,7 @@ pub async fn run(Args { target, out, step, dtype, adapter }: Args, output: Outpu
         fs::remove_file(&path)?;
         code.unpack(&path)?;
         loader = "trimtab.torch";
-        if own_model["adds_bias"] == true && ModelFolder::open(staged.path())?.has_added_bias()? {
+        if own_model["adds_bias"] == true && ModelFolder::open(staged.path())?.has_added_bias() {
             output.note(format_args!(
                 "warning: this model's class has no place for the router's bias, which is exported as \
                  `steering.bias`. Loaded by transformers alone, the model routes without it"
@@ -120,6 +129,21 @@ pub async fn run(Args { target, out, step, dtype, adapter }: Args, output: Outpu
     }
     staged.finish(ExportFile::Config.name())?;
     report(step, format!("{loader}.from_pretrained({path:?})")).await
+}
+
+/// The module that a tokenizer's settings name, and the chat template where a processor looks for it.
+fn add_files_for(tokenizer: &Value, folder: &Path) -> Outcome {
+    if tokenizer.get("auto_map").is_some() {
+        fs::write(folder.join(TOKENIZER_MODULE.0), TOKENIZER_MODULE.1)?;
+    }
+    let has = |name: &str| folder.join(name).exists();
+    if let Some(template) = tokenizer["chat_template"].as_str()
+        && PROCESSOR_FILES.into_iter().any(has)
+        && !has(PROCESSOR_TEMPLATE_FILE)
+    {
+        fs::write(folder.join("chat_template.jinja"), template)?;
+    }
+    Ok(())
 }
 
 /// Those of a job's marks that concern `step`, with a warning for each.

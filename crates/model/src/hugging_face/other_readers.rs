@@ -1,0 +1,56 @@
+//! What transformers 4 and vLLM need of a `config.json`, beside the keys that transformers 5 reads.
+//!
+//! Both pass over a key that they do not know, and assume a default for the one that they look for.
+//!
+//! Invariant: no key that is added here changes what transformers 5 or [`parse_config`](super::parse_config) reads.
+
+use serde_json::{Map, Value, json};
+
+use super::rope;
+use crate::Family;
+
+/// Repeats settings under the names that other readers know.
+pub fn add_keys_of_other_readers(config: &mut Value) {
+    let Some(keys) = config.as_object_mut() else { return };
+    add_older_names(keys);
+    // A model with several parts has a table for each.
+    for (_, part) in keys.iter_mut().filter(|(key, _)| key.ends_with("_config")) {
+        add_keys_of_other_readers(part);
+    }
+}
+
+fn add_older_names(keys: &mut Map<String, Value>) {
+    rope::add_older_keys(keys);
+    if let Some(dtype) = keys.get("dtype").filter(|it| !it.is_null()).cloned() {
+        keys.insert("torch_dtype".into(), dtype);
+    }
+    match keys.get("model_type").and_then(Value::as_str).and_then(Family::named) {
+        Some(Family::DeepseekV3) => {
+            keys.entry("scoring_func").or_insert(json!("sigmoid"));
+            keys.entry("topk_method").or_insert(json!("noaux_tc"));
+        }
+        Some(Family::Qwen3Moe) => {
+            if let Some(experts) = keys.get("num_local_experts").cloned() {
+                keys.insert("num_experts".into(), experts);
+            }
+        }
+        _ => {}
+    }
+}
+
+/// A setting for which vLLM's class has no key, so that it computes another model.
+pub fn setting_that_vllm_ignores(config: &Value) -> Option<&'static str> {
+    let scaling = config["rope_parameters"]["rope_type"].as_str().unwrap_or("default");
+    match Family::named(config["model_type"].as_str()?)? {
+        Family::Ernie45Moe if config["moe_norm_min"].as_f64()? > 1e-9 => {
+            Some("always normalizes ERNIE's gates, and this model's moe_norm_min leaves them as they are")
+        }
+        Family::DeepseekV3 if config["rope_interleave"] == false => {
+            Some("always interleaves DeepSeek's RoPE, and this model's rope_interleave is false")
+        }
+        Family::DeepseekV3 if !["default", "yarn"].contains(&scaling) => {
+            Some("takes every scaling of DeepSeek's RoPE for YaRN, and this model has another rope_type")
+        }
+        _ => None,
+    }
+}
