@@ -185,7 +185,8 @@ fn plan_of_model(
     let mut end = 0;
     for (index, (name, shape)) in tensors.into_iter().enumerate() {
         // Small differences of their values choose the experts.
-        let stays_exact = dtype == ExportDtype::F32 || index >= first_bias || is_router(job, &name, &shape);
+        let stays_exact =
+            dtype == ExportDtype::F32 || index >= first_bias || job.spec.is_router(&name, &shape);
         let (_, tensors, ranges) = &mut parts[usize::from(!stays_exact)];
         let start = end;
         end += shape.iter().product::<usize>();
@@ -211,12 +212,6 @@ fn plan_of_model(
             |index| if index < count { ExportDtype::F32 } else { dtype },
         );
     Ok((header, file_bytes, planned))
-}
-
-/// By the names that transformers gives them, since a job's own model does not say which tensors its routers are.
-fn is_router(job: &Job, name: &str, shape: &[usize]) -> bool {
-    shape == [job.spec.model.experts, job.spec.model.hidden]
-        && name.split('.').any(|it| it == "gate" || it == "router")
 }
 
 /// Those `ranges` of the values that `runs` have end to end.

@@ -15,6 +15,7 @@ use trimtab_model::weights::{
     AdaptedFolder, BaseModel, FolderFile, ModelFolder, OpenFile, TensorList, with_twin_experts,
 };
 
+use crate::earlier_exports::ExportChanges;
 use crate::{Job, JobError, JobSpec, init_tokenizer};
 
 const HEAD: &str = "lm_head.weight";
@@ -37,11 +38,11 @@ impl JobSpec {
         let Some(init) = &self.init else { return Ok(()) };
         let folder = init.open(self, data.vocab(), data.opener());
         let (init, usual) = if let Some(earlier) = earlier.filter(|spec| spec.init.is_some()) {
-            let bound = folder.and_then(|folder| init.bind(self, &folder, data, true));
+            let bound = folder.and_then(|folder| init.bind(self, &folder, data, earlier.init.as_ref()));
             (bound.or_else(|error| init.as_it_was(earlier, error))?, earlier.model.frozen_in_f32)
         } else {
             let folder = folder?;
-            let init = init.bind(self, &folder, data, false)?;
+            let init = init.bind(self, &folder, data, None)?;
             let mut base = BaseModel::read(
                 &folder,
                 &init.path,
@@ -81,7 +82,8 @@ impl Job {
             model.check_config_of(&folder).ok()?;
         }
         // Another model of the same sizes may have taken its place.
-        init.check_digest(&folder.digest(self.spec.tensors_from(&folder, self.vocab).ok()?).ok()?).ok()?;
+        let sum = folder.sum(self.spec.tensors_from(&folder, self.vocab).ok()?).ok()?;
+        ExportChanges::of(&self.spec, self.vocab, &folder).ok()?.reading_for(init, &folder, sum).ok()?;
         Some(Self {
             spec: JobSpec { base: Some(self.read_base(&folder, roots)?), ..self.spec.clone() },
             ..self.clone()
@@ -184,14 +186,15 @@ impl InitConfig {
         Err(JobError::key("init.path", problem))
     }
 
-    /// What a folder means is in doubt only for a new job. For one that `is_admitted`, its keys and digest settle it.
+    /// What a folder means is in doubt only for a new job. For one that was `admitted`, its keys and digest settle it.
     fn bind(
         &self,
         spec: &JobSpec,
         folder: &ModelFolder,
         data: &Dataset,
-        is_admitted: bool,
+        admitted: Option<&Self>,
     ) -> Result<Self, JobError> {
+        let is_admitted = admitted.is_some();
         if !is_admitted {
             folder.check_unambiguous()?;
             if spec.torch.is_none() {
@@ -208,7 +211,7 @@ impl InitConfig {
             }
             model.check_format_of(folder)?;
         }
-        let digest = folder.digest(tensors.clone())?;
+        let sum = folder.sum(tensors.clone())?;
         match &own_model {
             Some(model) => model.check_tensors_of(folder)?,
             None => {
@@ -220,6 +223,9 @@ impl InitConfig {
                 folder.check_has_only(&used)?;
             }
         }
+        let changes = ExportChanges::of(spec, data.vocab(), folder)?;
+        let as_before = admitted.filter(|before| changes.reading_for(before, folder, sum).is_ok());
+        let digest = as_before.and_then(|before| before.digest.clone()).unwrap_or_else(|| sum.digest());
         self.check_digest(&digest)?;
         let path = canonical_s3_url(&self.path).or_else(|| data.opener().canonicalize(&self.path).ok());
         let path = path.filter(|path| path.to_str().is_some());

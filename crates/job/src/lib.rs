@@ -11,6 +11,7 @@
 
 mod batch_layout;
 mod data_keys;
+mod earlier_exports;
 mod error;
 mod eval_sets;
 pub mod export;
@@ -43,6 +44,7 @@ mod tuning;
 mod upload;
 
 pub use batch_layout::BatchLayout;
+pub use earlier_exports::Routers;
 pub use error::JobError;
 pub use eval_sets::EvalSet;
 pub use fork::{Change, ForkPoint};

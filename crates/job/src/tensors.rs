@@ -4,7 +4,8 @@ use trimtab_data::Opener;
 use trimtab_model::weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector, with_twin_experts};
 use trimtab_model::{ChunkId, ModelConfig, ModelLayout, Role, hugging_face};
 
-use crate::{InitConfig, Job, JobError, JobSpec};
+use crate::earlier_exports::ExportChanges;
+use crate::{InitConfig, Job, JobError, JobSpec, Routers};
 
 /// See `route_as_before_the_guard` in `python/trimtab/torch/_model.py`.
 const FIRST_NUMERICS_THAT_UNMASKS_GATES: u32 = 6;
@@ -18,6 +19,12 @@ impl JobSpec {
         Ok(self
             .own_model()?
             .map_or_else(|| trimtab_model::weights::tensors(&self.model, vocab), |it| it.tensors()))
+    }
+
+    /// By the names that transformers gives them, since a job's own model does not say which tensors its routers are.
+    pub(crate) fn is_router(&self, name: &str, shape: &[usize]) -> bool {
+        shape == [self.model.experts, self.model.hidden]
+            && name.split('.').any(|it| it == "gate" || it == "router")
     }
 }
 
@@ -50,7 +57,8 @@ impl Job {
             Some((model, probe)) => Layout::Own(model, probe.chunks.iter().map(|it| it[0]).collect()),
             None => Layout::Native(self.native().layout()),
         };
-        Ok(Some(Import { init, folder, model: self.spec.model.clone(), layout }))
+        let changes = ExportChanges::of(&self.spec, self.vocab, &folder)?;
+        Ok(Some(Import { init, folder, changes, model: self.spec.model.clone(), layout }))
     }
 }
 
@@ -59,6 +67,7 @@ impl Job {
 pub struct Import {
     init: InitConfig,
     folder: ModelFolder,
+    changes: ExportChanges,
     model: ModelConfig,
     layout: Layout,
 }
@@ -111,9 +120,15 @@ impl Import {
         Ok((bias, sum))
     }
 
-    /// Fails unless `sum`, over every chunk and every bias once, shows that the values read are the job's.
-    pub fn check(&self, sum: ImportSum) -> Result<(), JobError> {
-        self.init.check_digest(&TensorSum(sum).digest())
+    /// Fails unless `sum`, over every chunk and every bias once, shows that the values read are the job's, or
+    /// would be [`Self::with_rounded_routers`].
+    pub fn check(&self, sum: ImportSum) -> Result<Routers, JobError> {
+        self.changes.reading_for(&self.init, &self.folder, TensorSum(sum))
+    }
+
+    /// For a job that began from an export whose routers were rounded, and which has been made again since.
+    pub fn with_rounded_routers(self) -> Self {
+        Self { folder: self.folder.with_rounded(&self.changes.routers), ..self }
     }
 
     /// Fills `values` with those of `vector` from index `start` on.

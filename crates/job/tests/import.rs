@@ -51,7 +51,7 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
     write(&values);
     fs::write(folder.path().join(ExportFile::Config.name()), job.config_json(None, 0).unwrap()).unwrap();
     let digest =
-        ModelFolder::open(folder.path()).unwrap().digest(job.spec.tensors(job.vocab).unwrap()).unwrap();
+        ModelFolder::open(folder.path()).unwrap().sum(job.spec.tensors(job.vocab).unwrap()).unwrap().digest();
     job.spec.init = Some(InitConfig { path: folder.path().into(), digest: Some(digest) });
 
     let (import, (read, sum)) = (job.import(&Default::default()).unwrap().unwrap(), read_all(&job));

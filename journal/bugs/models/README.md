@@ -44,7 +44,7 @@
 | [IN8](in8-offline-without-further-templates.md) | Offline, a model that `1e2aad9c` had cached served no new job. |
 | [IN9](in9-an-edited-template.md) | A cached template whose end its user had deleted was overwritten. |
 | [IN10](in10-the-settings-of-another-model.md) | An early job's export took the settings of another model. |
-| [KP3](kp3-an-export-in-bf16-made-again.md) | A step's export in bf16 has other weights than `1e2aad9c` gave it. |
+| [KP3](kp3-an-export-in-bf16-made-again.md) | A job refused the export that it began from, once that was made again. |
 | [CA9](ca9-a-forks-rounded-base.md) | The export of a fork's adapters did not see that its base was rounded. |
 | [OU9, OU10](ou9-ou10-keys-of-other-readers.md) | transformers 4 and vLLM computed another model from an export. |
 | [What an export lost](what-an-export-lost-of-its-base.md) | An export lost its base's BOS token and side files, and gained tensors of zeros. |

@@ -4,9 +4,11 @@
 //! it loads, however the tensors are cut among hosts or files, and one all-reduce checks them all. One wrong value
 //! always changes the sum. It guards against accidents, not against someone who chooses the weights to collide.
 
-use std::ops::AddAssign;
+use std::ops::{Add, AddAssign, Sub};
 
 use trimtab_numerics::Random;
+
+use super::TensorList;
 
 /// The sum of the terms of some values. Sums over disjoint sets add, with wrapping.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,14 +25,36 @@ impl TensorSum {
         }))
     }
 
+    /// The sum for small tensors that hold only zeros.
+    pub fn of_zeros(tensors: &TensorList) -> Self {
+        let of = |(name, shape): &(String, Vec<usize>)| Self::of(name, 0, &vec![0.0; shape.iter().product()]);
+        tensors.iter().map(of).fold(Self::default(), Add::add)
+    }
+
     /// The digest in hex, once every value of the model is in the sum.
     pub fn digest(&self) -> String {
         blake3::hash(self.0.map(i64::to_le_bytes).as_flattened()).to_string()
     }
 }
 
+impl Add for TensorSum {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word].wrapping_add(other.0[word])))
+    }
+}
+
+impl Sub for TensorSum {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(std::array::from_fn(|word| self.0[word].wrapping_sub(other.0[word])))
+    }
+}
+
 impl AddAssign for TensorSum {
     fn add_assign(&mut self, other: Self) {
-        self.0 = std::array::from_fn(|word| self.0[word].wrapping_add(other.0[word]));
+        *self = *self + other;
     }
 }

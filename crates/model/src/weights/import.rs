@@ -46,6 +46,8 @@ pub struct ModelFolder {
     tensors: BTreeMap<String, (usize, TensorInfo)>,
     /// A tensor that several shards have. The last of them counts.
     repeated: Option<String>,
+    /// The tensors that are read as the nearest bfloat16.
+    rounded: BTreeSet<String>,
 }
 
 /// Opens each file of a folder. A server gives its own, which checks where the open file lies.
@@ -115,7 +117,7 @@ impl ModelFolder {
             }
             shards.push(Shard { path, file, data_offset });
         }
-        Ok(Self { path: path.to_owned(), open, shards, tensors, repeated })
+        Ok(Self { path: path.to_owned(), open, shards, tensors, repeated, rounded: BTreeSet::new() })
     }
 
     /// Fails if transformers may load other weights from the folder, or its owner may have meant others.
@@ -350,6 +352,9 @@ impl ModelFolder {
             (vec![0; values.len() * value_bytes], info.data_offsets.0 + first * value_bytes);
         (file.read_at)(&mut bytes, data_offset + start as u64).map_err(unreadable(path))?;
         decode(&bytes, values);
+        if self.rounded.contains(name) {
+            round_to_bf16(values);
+        }
         if !values.iter().all(|value| value.is_finite()) {
             return Err(FolderError::new(
                 path,
@@ -379,8 +384,27 @@ impl ModelFolder {
         Ok(false)
     }
 
-    /// Reads all of `tensors`, and gives their digest.
-    pub fn digest(&self, tensors: TensorList) -> Result<String, FolderError> {
+    /// The folder with these tensors rounded to bfloat16.
+    pub fn with_rounded(self, tensors: &TensorList) -> Self {
+        Self { rounded: tensors.iter().map(|(name, _)| name.clone()).collect(), ..self }
+    }
+
+    /// What that would add to the sum of its values' terms.
+    pub fn change_by_rounding(&self, tensors: &TensorList) -> Result<TensorSum, FolderError> {
+        let mut change = TensorSum::default();
+        for (name, shape) in tensors {
+            for piece in tiles(shape.iter().product(), READ_VALUES) {
+                let mut values = vec![0.0; piece.len()];
+                let before = self.read(name, shape, piece.start, &mut values)?;
+                round_to_bf16(&mut values);
+                change += TensorSum::of(name, piece.start, &values) - before;
+            }
+        }
+        Ok(change)
+    }
+
+    /// Reads all of `tensors`, and gives the sum that their digest is made from.
+    pub fn sum(&self, tensors: TensorList) -> Result<TensorSum, FolderError> {
         let (mut sum, mut values) = (TensorSum::default(), vec![0.0; READ_VALUES]);
         for (name, shape) in tensors {
             let len: usize = shape.iter().product();
@@ -388,7 +412,7 @@ impl ModelFolder {
                 sum += self.read(&name, &shape, first, &mut values[..READ_VALUES.min(len - first)])?;
             }
         }
-        Ok(sum.digest())
+        Ok(sum)
     }
 }
 
@@ -401,6 +425,10 @@ pub fn check_needs_no_code(config: &Value) -> Result<(), &'static str> {
         ),
         _ => Ok(()),
     }
+}
+
+fn round_to_bf16(values: &mut [f32]) {
+    values.iter_mut().for_each(|value| *value = bf16::from_f32(*value).to_f32());
 }
 
 type Decode = fn(&[u8], &mut [f32]);

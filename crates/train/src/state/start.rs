@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use trimtab_balance::Controller;
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_job::ImportSum;
 use trimtab_job::placement::Content;
+use trimtab_job::{Import, ImportSum, Routers};
 use trimtab_net::collectives::Communicator;
 
 use super::inheritance::Common;
@@ -152,13 +152,29 @@ async fn restore(
     Ok(share)
 }
 
-/// With `[init]`, the hosts together check exactly the values that they have read against the job's digest.
 async fn initialize(
     context: &Context,
     communicator: &Communicator,
     scales: GradientScales,
 ) -> Result<Share, TrainError> {
-    let (job, import) = (&context.job, context.job.import(&context.opener)?.map(Arc::new));
+    let mut import = context.job.import(&context.opener)?;
+    loop {
+        // All hosts have the same sum, so they all read again or none does.
+        if let (share, Routers::AsTheyAre) = initial_share(context, communicator, scales, import).await? {
+            return Ok(share);
+        }
+        import = context.job.import(&context.opener)?.map(Import::with_rounded_routers);
+    }
+}
+
+/// With `[init]`, the hosts together check exactly the values that they have read against the job's digest.
+async fn initial_share(
+    context: &Context,
+    communicator: &Communicator,
+    scales: GradientScales,
+    import: Option<Import>,
+) -> Result<(Share, Routers), TrainError> {
+    let (job, import) = (&context.job, import.map(Arc::new));
     let mut sum = ImportSum::default();
     let mut add =
         |part: ImportSum| sum.iter_mut().zip(part).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
@@ -192,12 +208,13 @@ async fn initialize(
     };
     let drawn = context.pool.try_map(TASK, of_model, draw).await.map_err(|error| error.on(context.rank))?;
     let (owned, parts): (_, Vec<ImportSum>) = drawn.into_iter().unzip();
+    let mut routers = Routers::AsTheyAre;
     if let Some(import) = import {
         parts.into_iter().for_each(add);
         communicator.all_reduce(&mut sum).await?;
-        import.check(sum)?;
+        routers = import.check(sum)?;
     }
-    Ok(Share { common: Some(Common::default()), owned, controllers, ..Share::default() })
+    Ok((Share { common: Some(Common::default()), owned, controllers, ..Share::default() }, routers))
 }
 
 async fn pool_knowledge(communicator: &Communicator, own: &Knowledge) -> Result<Knowledge, TrainError> {
