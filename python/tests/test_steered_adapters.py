@@ -1,7 +1,10 @@
 """`steer` beside PEFT's adapters."""
 
+import copy
+
 import peft
 import pytest
+import random_models
 import torch
 import transformers
 
@@ -46,6 +49,32 @@ def test_a_steered_model_with_merged_adapters_is_saved_with_its_bias(tmp_path):
     assert_the_bias_is_saved(tmp_path, merges=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_steered_model_with_adapters_is_saved_with_its_bias(tmp_path):
     assert_the_bias_is_saved(tmp_path, merges=False)
+
+
+@pytest.mark.parametrize("family", ["glm4_moe", "qwen3_moe"])
+@pytest.mark.parametrize("steers_first", [True, False])
+def test_an_adapter_with_its_base_routes_as_in_training_and_goes_on(tmp_path, family, steers_first):
+    base, tokens = random_models.save(family, 1, tmp_path / "base"), torch.randint(16, (32, 32))
+    model = peft.get_peft_model(random_models.load(base), peft.LoraConfig(target_modules=["q_proj"]))
+    routers = trimtab.torch.steer(model)
+    for _ in range(3):
+        model.train()(tokens, labels=tokens).loss.backward()
+    model.save_pretrained(tmp_path / "adapter")
+    wanted = model.eval()(tokens).logits
+    assert not torch.equal(random_models.load(base)(tokens).logits, wanted)
+
+    again = random_models.load(base)
+    loaded = trimtab.torch.steer(again) if steers_first else None
+    again = peft.PeftModel.from_pretrained(again, tmp_path / "adapter")
+    if not steers_first and family == "glm4_moe":
+        torch.testing.assert_close(again(tokens).logits, wanted)
+    elif not steers_first:
+        with pytest.warns(UserWarning, match="give their folder as `checkpoint`"):
+            trimtab.torch.steer(copy.deepcopy(again))
+    loaded = loaded or trimtab.torch.steer(again, checkpoint=tmp_path / "adapter")
+    assert torch.equal(again.eval()(tokens).logits, wanted)
+    torch.testing.assert_close(
+        [it.state_dict() for it in loaded], [it.state_dict() for it in routers], atol=0, rtol=0
+    )

@@ -80,6 +80,6 @@
 | [E39](e39-sound-models-that-are-refused.md) | Sound models were refused for a hook, a variable or a second `topk`. |
 | [IN1, IN2, IN3, IN11](in1-in2-in3-in11-variables-of-experts.md) | Experts still got other global variables than in plain PyTorch. |
 | [CA5](ca5-torchtitans-conversion.md) | torchtitan could not convert a steered DeepSeek-V3. |
-| [CA6](ca6-a-peft-adapter-lacks-the-bias.md) | A PEFT adapter of a steered model lacks the bias. |
+| [CA6](ca6-a-peft-adapter-lacks-the-bias.md) | A PEFT adapter of a steered model lacked the bias. |
 | [CA10](ca10-megatrons-groups-by-logits.md) | In Megatron-Core, `steer` changed the choice of groups at a bias of zero. |
 | [TR1](tr1-a-late-schedule-of-experts.md) | A late schedule that experts read was silently ignored. |

@@ -16,9 +16,11 @@ from pathlib import Path
 import torch
 from torch import Tensor, nn
 
+from ._peft import has_adapters, has_trained_adapters
 from ._routers import StockRouter
 
 _WEIGHTS, _INDEX = "model.safetensors", "model.safetensors.index.json"
+_ADAPTER = "adapter_model.safetensors"
 OWN_BIAS = "own_bias"
 
 
@@ -34,6 +36,12 @@ def saved_states(
     saved_paths = sorted({name.rpartition(".steering.")[0] for name in files if ".steering." in name})
     if checkpoint and not saved_paths:
         raise ValueError(f"{checkpoint} has no safetensors file with a steered router's bias")
+    if not checkpoint and has_trained_adapters(model) and any(it.bias is None for it in routers):
+        warnings.warn(
+            "the model has trained adapters and does not say where they came from; if they were saved under steer(), give "
+            "their folder as `checkpoint`, or the routers lack their bias",
+            stacklevel=3,
+        )
     nothing: list[dict[str, Tensor]] = [{} for _ in routers]
     if not saved_paths:
         return nothing
@@ -56,7 +64,8 @@ def saved_states(
             return nothing
         states.append(_read(files, f"{saved}.steering."))
         biases = [it for it in of_layer if router.bias and it.endswith(f".{router.bias.rpartition('.')[2]}")]
-        if len(biases) == 1:
+        # Adapters may have brought a later bias than the folder of their base has.
+        if len(biases) == 1 and (checkpoint or not has_adapters(model)):
             states[-1][OWN_BIAS] = _read(files, biases[0])[""]
     return states
 
@@ -73,14 +82,13 @@ def _files_by_tensor(source: str, revision: str | None) -> dict[str, Path]:
             folder = Path(snapshot_download(source, revision=revision, local_files_only=True))
         except (OSError, ValueError):
             return {}
-    if (folder / _WEIGHTS).exists():
-        with safe_open(folder / _WEIGHTS, "pt") as file:
-            return dict.fromkeys(file.keys(), folder / _WEIGHTS)
-    if (folder / _INDEX).exists():
-        return {
-            name: folder / it for name, it in json.loads((folder / _INDEX).read_text())["weight_map"].items()
-        }
-    return {}
+    if (whole := folder / _WEIGHTS).exists() or not (folder / _INDEX).exists():
+        path = whole if whole.exists() else folder / _ADAPTER
+        if not path.exists():
+            return {}
+        with safe_open(path, "pt") as file:
+            return dict.fromkeys(file.keys(), path)
+    return {name: folder / it for name, it in json.loads((folder / _INDEX).read_text())["weight_map"].items()}
 
 
 def _numbers(path: str) -> list[str]:

@@ -26,7 +26,7 @@ from ._padding import Padding
 from ._replay import is_recomputing
 from ._router import Router
 
-_BIAS_NAMES = ("e_score_correction_bias", "expert_bias", "balancing_biases")
+BIAS_NAMES = ("e_score_correction_bias", "expert_bias", "balancing_biases")
 _SQUASHING = {torch.softmax, torch.sigmoid, Tensor.softmax, Tensor.sigmoid, F.softmax, F.sigmoid}
 # A router's attribute: our wrappers of its `forward`, the innermost first, each with the one that it calls.
 _FORWARDS = "_trimtab_forwards"
@@ -78,7 +78,7 @@ def _describe(path: str, block: nn.Module, name: str, experts: nn.Module) -> Sto
     # A bias may be a buffer or a frozen weight, in the router or beside it.
     tensors = dict(block.named_buffers()) | dict(block.named_parameters())
     near = (it for it in tensors if it.startswith(f"{name}.") or "." not in it)
-    bias = next((it for it in near if it.rpartition(".")[2] in _BIAS_NAMES), None)
+    bias = next((it for it in near if it.rpartition(".")[2] in BIAS_NAMES), None)
     count = tensors[bias].numel() if bias else number("num_experts", "n_routed_experts", "num_local_experts")
     if isinstance(experts, nn.ModuleList):
         count = count or len(experts)

@@ -17,6 +17,7 @@ from torch import nn
 
 from ._mixing import MixingCheck
 from ._padding import Padding
+from ._peft import save_routers_with_adapters
 from ._pretrained import OWN_BIAS, saved_states
 from ._ranks import Group, Ranks
 from ._router import Router
@@ -46,7 +47,7 @@ def steer(
 
     Args:
         checkpoint: A folder from `save_pretrained` or `trimtab export`, to take the routers' state from.
-            By default it is the one that `from_pretrained` loaded the model from.
+            By default it is the one that `from_pretrained` loaded the model from. It may be that of a PEFT adapter.
     """
     found = list(find_routers(model))
     if not found:
@@ -86,6 +87,7 @@ def steer(
         if stock.bias:
             path, _, name = stock.bias.rpartition(".")
             _KeepsPrecision(stock.block.get_submodule(path), name)
+    save_routers_with_adapters()
     padding = Padding(model)
     for stock, router, state in zip(found, routers, states):
         # Another controller's state is of no use, and the bias is enough to go on from.
