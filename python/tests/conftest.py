@@ -1,5 +1,6 @@
 """Tests find the program by `TRIMTAB_BIN`, or where `pip install .` put it."""
 
+import gc
 import os
 import shutil
 import sys
@@ -39,6 +40,17 @@ DIVISIBLE = (
     "what_a_job_gives",
 )
 GROUP_TESTS = 4
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """What the tests import stays for good, so the garbage collector need look at it neither now nor later."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.enable()
 
 
 @pytest.hookimpl(tryfirst=True)
