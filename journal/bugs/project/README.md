@@ -14,3 +14,4 @@
 | [Two tests](two-tests-that-failed-a-full-run.md) | One had an outdated expectation, and one read the previous page. |
 | [A test](a-race-of-two-speeds.md) | The test of one user's reads raced two speeds. |
 | [A test's helper](a-child-stopped-before-exec.md) | Tests could stop a job's process before it had begun its program. |
+| [Two tests](two-failures-without-a-cause.md) | Each failed once, and neither failure could be repeated. |
