@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use trimtab_engine_native::NativeEngine;
 use trimtab_model::*;
+use trimtab_numerics::Path;
 
 static LIVE_BYTES: AtomicUsize = AtomicUsize::new(0);
 
@@ -28,8 +29,8 @@ unsafe impl GlobalAlloc for Counting {
 }
 
 /// Takes one sequence through the second layer and back, as a host in the middle of a pipeline does.
-fn pass_second_layer(job: NativeJob) {
-    let (engine, tokens) = (NativeEngine::new(job), job.model.seq_len);
+fn pass_second_layer(job: NativeJob, path: Path) {
+    let (engine, tokens) = (NativeEngine::on_path(job, path), job.model.seq_len);
     let stages = [0, 1].map(|it| {
         engine
             .load_stage(
@@ -54,6 +55,22 @@ fn pass_second_layer(job: NativeJob) {
     pass.set_choices(&vec![0; halves_tk.len()], &halves_tk).unwrap();
     let moe = MoeGradient { d_inputs_td: &rows_td, d_gates_tk: &halves_tk, aux_e: None, bias_e: None };
     pass.backward(&stages, 1, moe, &mut UnitGradient::discarded()).unwrap();
+}
+
+/// For a token chunk, and for a thread.
+fn expected_over_held(job: NativeJob, path: Path) -> [f64; 2] {
+    trimtab_numerics::free_chunk_rooms();
+    let before = LIVE_BYTES.load(Relaxed);
+    let on_a_thread = || {
+        pass_second_layer(job, path);
+        LIVE_BYTES.load(Relaxed)
+    };
+    let with_thread = std::thread::scope(|scope| scope.spawn(on_a_thread).join().unwrap());
+    let after = LIVE_BYTES.load(Relaxed);
+    [
+        (job.model.seq_len * job.layer_scratch_bytes_per_token(1)) as f64 / (after - before) as f64,
+        job.thread_scratch_bytes() as f64 / (with_thread - after) as f64,
+    ]
 }
 
 #[test]
@@ -85,19 +102,12 @@ fn a_token_chunk_and_a_thread_hold_what_the_planner_expects() {
             steps: 1,
             seed: 1,
         };
-        trimtab_numerics::free_chunk_rooms();
-        let before = LIVE_BYTES.load(Relaxed);
-        let on_a_thread = || {
-            pass_second_layer(job);
-            LIVE_BYTES.load(Relaxed)
-        };
-        let with_thread = std::thread::scope(|scope| scope.spawn(on_a_thread).join().unwrap());
-        let after = LIVE_BYTES.load(Relaxed);
-        let ratios = [
-            (model.seq_len * job.layer_scratch_bytes_per_token(1)) as f64 / (after - before) as f64,
-            job.thread_scratch_bytes() as f64 / (with_thread - after) as f64,
-        ];
+        // One plan serves every processor, so it is for the instructions that need the most. Those for bfloat16 pack a head in less.
+        let ratios = Vec::from_iter(Path::available().into_iter().map(|path| expected_over_held(job, path)));
         println!("{ratios:?}");
-        assert!(ratios.iter().all(|ratio| (0.85..1.15).contains(ratio)), "{ratios:?} for {model:?}");
+        let is_close = |ratio: f64| (0.85..1.15).contains(&ratio);
+        let for_the_largest_thread = ratios.iter().map(|[_, thread]| *thread).fold(f64::INFINITY, f64::min);
+        assert!(ratios.iter().all(|[chunk, _]| is_close(*chunk)), "{ratios:?} for {model:?}");
+        assert!(is_close(for_the_largest_thread), "{ratios:?} for {model:?}");
     }
 }

@@ -15,3 +15,4 @@
 | [A test](a-race-of-two-speeds.md) | The test of one user's reads raced two speeds. |
 | [A test's helper](a-child-stopped-before-exec.md) | Tests could stop a job's process before it had begun its program. |
 | [Two tests](two-failures-without-a-cause.md) | Each failed once, and neither failure could be repeated. |
+| [A test](a-threads-memory-on-bfloat16.md) | The test of a thread's memory failed on processors with bfloat16 instructions. |
