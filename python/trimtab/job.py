@@ -69,6 +69,8 @@ class Status:
     parent: Parent | None = None
     generation: int = 0
     computing: Computing | None = None
+    archived_step: int | None = None
+    archived_at: float | None = None
 
 
 class JobFailed(TrimtabError):

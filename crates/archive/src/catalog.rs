@@ -31,6 +31,8 @@ pub(crate) struct Catalog {
     pub pending: BTreeSet<Path>,
     /// Each index, with the copies that it has.
     pub indices: BTreeMap<IndexName, Vec<Path>>,
+    /// When the first of those copies was written.
+    pub written_at: BTreeMap<IndexName, SystemTime>,
     /// Those of them that [earlier releases](legacy) wrote, which had to be read to be named.
     pub unnumbered: BTreeMap<IndexName, Index>,
     /// The latest step of such an index that could not be read.
@@ -63,6 +65,11 @@ impl Entry {
 }
 
 impl Catalog {
+    pub fn add_copy(&mut self, name: IndexName, path: Path, written_at: SystemTime) {
+        self.indices.entry(name).or_default().push(path);
+        self.written_at.entry(name).and_modify(|at| *at = written_at.min(*at)).or_insert(written_at);
+    }
+
     pub fn has(&self, file: &FileId) -> bool {
         self.files.contains_key(file) || self.set_aside.contains_key(file)
     }
@@ -110,12 +117,12 @@ impl Archive {
                 }
                 ([INDICES, name], _) => {
                     if let Some(name) = IndexName::parse(name) {
-                        catalog.indices.entry(name).or_default().push(path);
+                        catalog.add_copy(name, path, object.last_modified.into());
                     }
                 }
                 ([LEASES, _], _) => drop(catalog.leases.insert(path, object.last_modified.into())),
                 ([legacy::REMOVALS, _], _) => catalog.has_removals = true,
-                ([_], _) => legacy::enter(self, path, &mut catalog).await?,
+                ([_], _) => legacy::enter(self, path, object.last_modified.into(), &mut catalog).await?,
                 _ => {}
             }
         }
@@ -144,7 +151,11 @@ impl Archive {
         Ok(None)
     }
 
-    async fn index(&self, catalog: &Catalog, name: IndexName) -> Result<Option<Index>, ArchiveError> {
+    pub(crate) async fn index(
+        &self,
+        catalog: &Catalog,
+        name: IndexName,
+    ) -> Result<Option<Index>, ArchiveError> {
         let index = self.intact_copy(catalog, name).await?.map(|bytes| serde_json::from_slice(&bytes));
         index.transpose().map_err(|error| {
             ArchiveError::conflict(format!(

@@ -13,6 +13,8 @@
 //! and another job's claim, and it never removes a spare. So a writer first replaces the claim, and adds spares if it then sees
 //! that such a server has got in before it.
 
+use std::time::SystemTime;
+
 use object_store::path::Path;
 use serde_json::Value;
 use trimtab_checkpoint::JobId;
@@ -37,7 +39,12 @@ pub(crate) async fn has_marker(archive: &Archive) -> Result<bool, ArchiveError> 
 }
 
 /// Enters the index at `path`, if it is one, under the name that it would have today.
-pub(crate) async fn enter(archive: &Archive, path: Path, catalog: &mut Catalog) -> Result<(), ArchiveError> {
+pub(crate) async fn enter(
+    archive: &Archive,
+    path: Path,
+    written_at: SystemTime,
+    catalog: &mut Catalog,
+) -> Result<(), ArchiveError> {
     let file = path.filename().unwrap_or_default();
     let step: Option<u64> = file.strip_suffix(".json").and_then(|step| step.parse().ok());
     if step.is_none() && file != SPARE_INDEX {
@@ -46,7 +53,7 @@ pub(crate) async fn enter(archive: &Archive, path: Path, catalog: &mut Catalog) 
     match archive.index_bytes(&path).await?.and_then(|bytes| decode(&bytes)) {
         Some(index) => {
             let name = IndexName::new(&index, SERIAL, Lineage::of(&index.submission));
-            catalog.indices.entry(name).or_default().push(path);
+            catalog.add_copy(name, path, written_at);
             catalog.unnumbered.insert(name, index);
         }
         None => catalog.damaged_unnumbered_step = catalog.damaged_unnumbered_step.max(step),

@@ -30,6 +30,7 @@ mod lease;
 mod legacy;
 mod lineage;
 mod marker;
+mod newest;
 mod objects;
 mod plan;
 mod prune;
@@ -45,6 +46,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::saved::ManifestError;
 use trimtab_coordinator::LeaderError;
 
+pub use self::newest::NewestStep;
 pub use self::objects::Archive;
 pub use self::prune::{Pruned, PrunedJob};
 pub use self::restore::Restore;

@@ -1,9 +1,10 @@
-//! Background archiving, which runs after each kept step, when a job ends or is marked, and when a check finds damage.
+//! Background archiving, which runs after a job's first save, [every few hours](crate::newest), after each kept step, when
+//! a job ends or is marked, and when a check finds damage.
 //!
 //! It also completes the deletion of a job that could not be read when it was deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -13,6 +14,7 @@ use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{DesiredState, JobState, JobView, Leader, Role};
 
 use crate::check::ReadRate;
+use crate::newest::is_copy_due;
 use crate::update::Written;
 use crate::{ArchiveError, Archiver, Turn};
 
@@ -26,16 +28,50 @@ const CHECK_AGAIN_AFTER_FAILURE: Duration = Duration::from_secs(3600);
 /// set is empty, because only an update notices missing files.
 type Findings = Mutex<BTreeMap<JobId, BTreeSet<FileId>>>;
 
+/// How far background updates have brought a job.
+#[derive(Default)]
+struct Progress {
+    /// The [`due_step`] up to which none is needed.
+    archived: u64,
+    /// The step that another pool has archived, before which this one is refused.
+    refused_before: u64,
+    /// When the job was first seen with a step that it has trained itself.
+    trained_at: Option<Instant>,
+}
+
 impl Archiver {
     /// Keeps the archive current and intact whenever this server leads. Training never waits for it.
     pub async fn keep_current(&self, role: watch::Receiver<Role>) {
         let findings = Findings::default();
         tokio::join!(
+            self.keep_looking_up(&role),
             self.keep_updating(&role, &findings),
             self.keep_checking(&role, &findings),
             self.keep_deleting(&role),
             self.keep_publishing(&role)
         );
+    }
+
+    /// This has its own loop, so that no long copy keeps a status from showing the archived step.
+    async fn keep_looking_up(&self, role: &watch::Receiver<Role>) {
+        let mut failed_at = BTreeMap::<_, Instant>::new();
+        loop {
+            let _ = tokio::time::timeout(PASS_EVERY, self.newest.wanted.notified()).await;
+            let Role::Leading(leader) = role.borrow().clone() else {
+                self.newest.forget();
+                continue;
+            };
+            failed_at.retain(|_, at| at.elapsed() < PAUSE_AFTER_FAILURE);
+            for job in leader.jobs().into_iter().filter(|job| job.is_current && job.saved_step > 0) {
+                // An update says what is wrong with the archive.
+                if self.newest.get(&leader, &job.id).is_none()
+                    && !failed_at.contains_key(&job.id)
+                    && self.look_up(&leader, &job).await.is_err()
+                {
+                    failed_at.insert(job.id, Instant::now());
+                }
+            }
+        }
     }
 
     /// The pool may have no job left whose update would do so.
@@ -93,7 +129,7 @@ impl Archiver {
     }
 
     async fn keep_updating(&self, role: &watch::Receiver<Role>, findings: &Findings) {
-        let (mut archived_steps, mut failed_at) = (BTreeMap::new(), BTreeMap::<_, Instant>::new());
+        let (mut progresses, mut failed_at) = (BTreeMap::new(), BTreeMap::<_, Instant>::new());
         loop {
             failed_at.retain(|_, at| at.elapsed() < PAUSE_AFTER_FAILURE);
             let role = role.borrow().clone();
@@ -104,10 +140,11 @@ impl Archiver {
                     }
                     // Other jobs do not wait for a request that is using this one's archive.
                     let Some(turn) = self.turns.take_if_free(&job.id) else { continue };
-                    let archived = archived_steps.entry(job.id.clone()).or_insert(0);
+                    let progress = progresses.entry(job.id.clone()).or_default();
                     let damaged = findings.lock().remove(&job.id);
-                    if let Err(error) = self.catch_up(&leader, &job, archived, damaged.as_ref(), turn).await {
+                    if let Err(error) = self.catch_up(&leader, &job, progress, damaged.as_ref(), turn).await {
                         tracing::warn!(job = %job.id, "not archived: {error}");
+                        self.failures.lock().insert(job.id.clone(), error.to_string());
                         failed_at.insert(job.id.clone(), Instant::now());
                         findings.lock().extend(damaged.map(|damaged| (job.id, damaged)));
                     } else if damaged.is_some() {
@@ -123,7 +160,7 @@ impl Archiver {
         &self,
         leader: &Leader,
         job: &JobView,
-        archived: &mut u64,
+        Progress { archived, refused_before, trained_at }: &mut Progress,
         damaged: Option<&BTreeSet<FileId>>,
         turn: Turn,
     ) -> Result<(), ArchiveError> {
@@ -140,11 +177,18 @@ impl Archiver {
                     || marks != leader.marks(&job.id).await?
             }
         };
-        if *archived < due || damaged.is_some() || retries_a_gap || is_outdated {
+        // The step with which a fork or a restored job has begun is another job's.
+        let first_step = job.submission.initial_step.as_ref().map_or(0, |initial| initial.manifest.step) + 1;
+        let is_time = job.is_current && job.saved_step >= first_step.max(*refused_before) && {
+            let trained_for = trained_at.get_or_insert_with(Instant::now).elapsed();
+            is_copy_due(job.saved_step, trained_for, self.newest_step(leader, &job.id), SystemTime::now())
+        };
+        if *archived < due || is_time || damaged.is_some() || retries_a_gap || is_outdated {
             match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), turn).await {
                 // Trying again is of no use until the job has caught up, and then a step is due anyway.
-                Err(ahead @ ArchiveError::Ahead { .. }) => {
-                    *archived = due;
+                Err(ahead @ ArchiveError::Ahead { archived: step, .. }) => {
+                    (*archived, *refused_before) = (due, step.max(job.saved_step + 1));
+                    self.failures.lock().insert(job.id.clone(), ahead.to_string());
                     self.gaps.lock().remove(&job.id);
                     self.written.lock().remove(&job.id);
                     tracing::warn!(job = %job.id, "not archived: {ahead}")

@@ -277,6 +277,12 @@ function describeSpan({ from_step, to_step, steps_per_point }, hasMore) {
   return `Saved steps ${format.count(from_step)}–${format.count(to_step)}${each}. ${next}`;
 }
 
+function archived({ archived_step, archived_at }) {
+  if (archived_step == null) return null;
+  const age = format.duration(Math.max(1, Math.round(Date.now() / 1000 - archived_at)));
+  return tile("Archived step", format.count(archived_step), `${age} ago`);
+}
+
 function figures(job, { recent, copies, recovering }) {
   const { step, share_done } = job.computing ?? {};
   const now = step ? `; ${Math.floor(100 * share_done)}% of step ${format.count(step)} computed` : "";
@@ -286,13 +292,14 @@ function figures(job, { recent, copies, recovering }) {
     : "";
   const held = job.hosts.length > 0 ? `${job.hosts.length} / ${job.hosts_wanted}` : "none now";
   const hosts = tile("Hosts", held, kept, copies?.files_short > 0 && "warn");
-  if (!recent) return [progress, hosts];
+  if (!recent) return [progress, archived(job), hosts];
   const span = `over the last ${format.plural(recent.to_step - recent.from_step + 1, "step")}`;
   const goodput = recent.tokens_per_second && recent.tokens_per_second * (1 - recent.dropped_share);
   const isTraining = job.state === "running" && !recovering;
   const earlier = goodput ? `${format.compact(goodput)} tokens a second when it last ran` : "";
   return [
     progress,
+    archived(job),
     tile(
       "Loss",
       format.loss(recent.loss),

@@ -65,6 +65,12 @@ pub struct JobStatus {
     pub saved_step: u64,
     /// The digest of that step.
     pub digest: Option<String>,
+    /// The newest of its steps that the pool's archive has.
+    #[serde(default)]
+    pub archived_step: Option<u64>,
+    /// When that step was archived, in Unix seconds.
+    #[serde(default)]
+    pub archived_at: Option<f64>,
     /// How far its hosts have come within the step that they are at.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub computing: Option<Computing>,

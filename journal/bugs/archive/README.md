@@ -75,3 +75,4 @@
 | [KP5](kp5-a-muon-jobs-earlier-arithmetic.md) | `restore --job-file` refused the file of an earlier job with Muon. |
 | [WD3](wd3-a-manifest-of-a-kept-step.md) | A job that was restored at a kept step cannot get its manifest back (open). |
 | [An id](a-fork-takes-the-id-of-a-restore.md) | A fork took the id of a restore that a change of leader had cut short. |
+| [Never archived](a-running-job-was-never-archived.md) | With default keys, a running job was never archived. |

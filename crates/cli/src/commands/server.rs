@@ -54,8 +54,8 @@ pub struct Args {
     // journal/bugs/api/x6-x14-check-the-open-file.md.
     #[arg(long = "data-root", value_name = "FOLDER")]
     data_roots: Vec<PathBuf>,
-    /// Copy each job here after every kept step and when it ends. S3 takes the usual AWS_* variables
-    // With an archive, kept and last steps outlast the loss of the whole pool. Its cost was not measured. It is off
+    /// Copy each job here: its first step, one every few hours, its kept steps and its last. S3 takes the usual AWS_* variables
+    // With an archive, the jobs' steps outlast the loss of the whole pool. Its cost was not measured. It is off
     // because it needs a place that only the operator can name. Set it for results that you cannot afford to train
     // again. See journal/decisions/archive/append-only-archive.md.
     #[arg(long, value_name = "FOLDER|s3://BUCKET/PREFIX")]

@@ -356,6 +356,8 @@ fn a_job_that_is_deleted_while_its_hosts_are_away_is_archived_when_they_return()
     assert_refused(&workspace, &format!("submit job.toml --id kept {ENDLESS} --dir pool"), "another job");
     assert!(workspace.run("queue --dir pool").is_empty());
     assert_eq!(workspace.ask("delete id:given-up --force")["awaits_archive"], false);
+    // On a slow machine, its first steps have been archived by now.
+    let given_up = files(&workspace, "archive/given-up");
 
     // The deletion outlasts the server, and its store.
     workspace.run("cluster down --dir pool");
@@ -364,7 +366,7 @@ fn a_job_that_is_deleted_while_its_hosts_are_away_is_archived_when_they_return()
     wait_until("the space to be freed", || on_hosts(&workspace, "", ".shard").is_empty());
     assert!(workspace.run("queue --dir pool").is_empty());
     assert_eq!(workspace.ask("restore kept --id again")["digest"], paused[0]["digest"]);
-    assert!(!workspace.path("archive/given-up").exists());
+    assert_eq!(files(&workspace, "archive/given-up"), given_up);
 }
 
 #[test]

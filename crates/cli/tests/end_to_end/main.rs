@@ -4,6 +4,7 @@ mod archive;
 mod archive_after_losses;
 mod archive_indices;
 mod archive_marker;
+mod archive_running;
 mod archive_runs;
 mod archive_writers;
 mod bad_input;

@@ -7,7 +7,7 @@ use axum::extract::{FromRequest, Request, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use tokio::time::timeout;
-use trimtab_archive::{ArchiveError, Archiver, Restore, Turn};
+use trimtab_archive::{ArchiveError, Archiver, NewestStep, Restore, Turn};
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{DesiredState, HostState, JobView, Leader, LeaderError, Submission};
 
@@ -22,6 +22,8 @@ use crate::api::{self, Archived, JobStatus, PruneQuery, Pruned, RestoreQuery, Ti
 const TURN_TIMEOUT: Duration = Duration::from_secs(2);
 /// A forced deletion must be answered even if the archive hangs.
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(5);
+/// So must a status.
+const LOOK_UP_TIMEOUT: Duration = Duration::from_millis(500);
 
 impl From<ArchiveError> for ApiError {
     fn from(error: ArchiveError) -> Self {
@@ -38,6 +40,21 @@ fn archive_of(server: &Server) -> Result<Archiver, ApiError> {
         ApiError::conflict("this pool has no archive; start it with --archive FOLDER or s3://BUCKET/PREFIX")
     };
     server.archive.clone().ok_or_else(none)
+}
+
+pub(super) fn newest_archived(server: &Server, view: &JobView) -> Option<NewestStep> {
+    server.archive.as_ref()?.newest_step(&server.leader().ok()?, &view.id)
+}
+
+/// A new leader knows a job's archived step only once it has looked.
+pub(super) async fn await_look_up(server: &Server, leader: &Leader, view: &JobView) {
+    if let Some(archive) = server.archive.as_ref().filter(|_| view.saved_step > 0) {
+        let _ = timeout(LOOK_UP_TIMEOUT, archive.await_look_up(leader, &view.id)).await;
+    }
+}
+
+pub(super) fn warning(server: &Server, view: &JobView) -> Option<String> {
+    Some(format!("the last copy to the archive has failed: {}", server.archive.as_ref()?.failure(&view.id)?))
 }
 
 /// Copy a job's newest step, kept steps and history to the archive now
@@ -150,10 +167,10 @@ pub(super) async fn restore(
     let options =
         (step, &asked.index, skips_damaged, asked.submission.as_ref().map(|it| it.job.fingerprint()));
     let what = format!("restore {} as {} with {options:?}", asked.archived, asked.id);
-    let roots = server.data_roots.clone();
+    let restorer = server.clone();
     let work = async move {
-        let admit = |job: &mut _| admit_restored(&roots, &leader, job);
-        Ok(JobStatus::from(&archive.restore(&leader, &asked, &admit).await?))
+        let admit = |job: &mut _| admit_restored(&restorer.data_roots, &leader, job);
+        Ok(restorer.job_status(&archive.restore(&leader, &asked, &admit).await?))
     };
     server.respond_with_job(server.poll_long_task(&caller, what, ticket, work).await?)
 }

@@ -132,7 +132,7 @@ async fn queue(
     tracing::info!(by = caller.user, job = %id, "forked from step {step} of job {}", parent.id);
     server.flush_log(&leader, &id).await;
     leader.check_current(&view)?;
-    Ok((&view).into())
+    Ok(server.job_status(&view))
 }
 
 /// A fork is confirmed only with all its copies. It waits for hosts that are down, but not for ones that may never join.

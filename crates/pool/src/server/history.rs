@@ -80,6 +80,7 @@ pub(super) async fn report(
         None
     });
     warnings.extend(spec.data_warnings());
+    warnings.extend(super::archive::warning(&server, &view));
     warnings.extend(recent.iter().filter_map(|recent| recent.spike).map(|spike| spike_warning(&view, spike)));
     warnings.extend(recent.as_ref().and_then(|recent| drop_warning(&spec.balance, recent.dropped_share)));
     warnings.extend(recent.as_ref().and_then(|recent| reroute_warning(&spec.balance, recent.rerouted_share)));
@@ -169,7 +170,7 @@ pub(super) async fn logs(
     let view = leader.status(&view.id)?;
     let mut lines = server.logs.read(&leader, &view.id).await.map_err(ApiError::unavailable)?;
     lines.retain(|line| Some(line.number) > after);
-    Ok(Json(LogsPage { job: (&view).into(), lines }))
+    Ok(Json(LogsPage { job: server.job_status(&view), lines }))
 }
 
 /// Fetch the records of saved steps
@@ -185,10 +186,10 @@ pub(super) async fn steps(
 ) -> Reply<StepsPage> {
     let (view, after) = await_steps(&server, &headers, &leader, &asked, query).await?;
     let limit = steps_per_page(&view).min(query.limit.map_or(usize::MAX, |limit| limit as usize));
-    let is_old = is_old(&leader, &view, after);
+    let (is_old, job) = (is_old(&leader, &view, after), server.job_status(&view));
     let read = async move {
         let steps = read_steps(&leader, &view, after.saturating_add(1), limit).await?;
-        Ok(Json(StepsPage { job: (&view).into(), steps }))
+        Ok(Json(StepsPage { job, steps }))
     };
     if is_old { server.budgets.run(&caller, Work::History, read).await } else { read.await }
 }
@@ -211,10 +212,10 @@ pub(super) async fn fields(
         if fields.are_scalars() { SCALARS_PER_PAGE / fields.count() } else { steps_per_page(&view) };
     let limit = per_page.min(query.limit.map_or(usize::MAX, |limit| limit as usize));
     let limit = limit.min(view.saved_step.saturating_sub(after) as usize);
-    let is_old = is_old(&leader, &view, after);
+    let (is_old, job) = (is_old(&leader, &view, after), server.job_status(&view));
     let read = async move {
         let steps = leader.fields(&view.id, after.saturating_add(1), limit, &fields).await?;
-        Ok(Json(FieldsPage { job: (&view).into(), last_step: after + steps.len() as u64, steps }))
+        Ok(Json(FieldsPage { job, last_step: after + steps.len() as u64, steps }))
     };
     if is_old { server.budgets.run(&caller, Work::History, read).await } else { read.await }
 }

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Server;
 use super::budget::{Turn, Work};
 use super::error::ApiError;
-use crate::api::{JobStatus, Ticket, User};
+use crate::api::{Ticket, User};
 
 const WAIT: Duration = Duration::from_secs(3);
 /// A task that nobody has polled for this long is stopped when the next request arrives.
@@ -58,7 +58,7 @@ impl Server {
         let Some(added) = outcome else { return Ok(respond(None)) };
         let leader = self.leader()?;
         let id = leader.uid_of(added["id"].as_str().unwrap_or_default())?;
-        Ok(Json(JobStatus::from(&leader.status(&id)?)).into_response())
+        Ok(Json(self.job_status(&leader.status(&id)?)).into_response())
     }
 
     /// [`Self::poll_long_task`] for `work` that checks a `submission`.

@@ -79,7 +79,7 @@ pub struct ApiConfig {
     pub admin_token: Token,
     /// The folders that jobs may read under. With none, only administrators may submit.
     pub data_roots: DataRoots,
-    /// Where kept and last steps are copied to: a folder, or `s3://BUCKET/PREFIX`.
+    /// Where jobs are copied to: a folder, or `s3://BUCKET/PREFIX`.
     pub archive: Option<String>,
     /// The pool's id in that archive, unless it is that of the secret.
     pub archive_id: Option<String>,

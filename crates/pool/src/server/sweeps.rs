@@ -97,18 +97,19 @@ pub(super) async fn show(
     let (leader, curves) = (server.leader()?, server.curves.clone());
     let views = find(&leader, &caller, &path)?;
     views.iter().try_for_each(|view| leader.check_current(view))?;
+    let reader = server.clone();
     let read = async move {
         let curves = curves.of(&leader, &views).await;
         Ok(Json(Sweep {
-            runs: views.iter().zip(&curves).map(|(view, curve)| describe(view, curve)).collect(),
+            runs: views.iter().zip(&curves).map(|(view, curve)| describe(&reader, view, curve)).collect(),
         }))
     };
     server.budgets.run(&caller, Work::History, read).await
 }
 
-fn describe(view: &JobView, curve: &Curve) -> SweepRun {
+fn describe(server: &Server, view: &JobView, curve: &Curve) -> SweepRun {
     let reason = view.submission.verdict.clone().filter(|_| view.state == JobState::Cancelled);
-    let (status, all) = (JobStatus::from(view), &curve.evaluations);
+    let (status, all) = (server.job_status(view), &curve.evaluations);
     let stride = all.len().div_ceil(LISTED_EVALUATIONS_MAX).max(1);
     SweepRun {
         job: JobStatus { loss: curve.loss, reason: status.reason.clone().or(reason), ..status },
@@ -137,14 +138,19 @@ pub(super) async fn cancel(
     views.sort_by_key(|view| view.hosts.len());
     views.retain(|view| !view.state.has_ended() || !view.is_current);
     leader.claim_turns(views.iter().map(|view| &view.id))?;
-    let orders =
-        stream::iter(views).then(move |view| cancel_run(leader.clone(), view.id, caller.user.clone()));
+    let orders = stream::iter(views)
+        .then(move |view| cancel_run(server.clone(), leader.clone(), view.id, caller.user.clone()));
     let outcomes: Vec<_> = turn.detach(orders.collect()).await?;
     outcomes.into_iter().filter_map(Result::transpose).collect::<Result<_, _>>().map(Json)
 }
 
 /// `None` if it has ended meanwhile.
-async fn cancel_run(leader: Leader, id: JobId, by: String) -> Result<Option<JobStatus>, ApiError> {
+async fn cancel_run(
+    server: Server,
+    leader: Leader,
+    id: JobId,
+    by: String,
+) -> Result<Option<JobStatus>, ApiError> {
     match leader.set_desired_state(&id, DesiredState::Cancel).await {
         Err(_) if leader.status(&id).is_ok_and(|view| view.state.has_ended()) => return Ok(None),
         // A 412 would say that nothing has changed, and other jobs may have been cancelled by now.
@@ -152,7 +158,7 @@ async fn cancel_run(leader: Leader, id: JobId, by: String) -> Result<Option<JobS
         outcome => outcome?,
     }
     tracing::info!(by, job = %id, "asked to cancel, with its sweep");
-    Ok(Some((&leader.status(&id)?).into()))
+    Ok(Some(server.job_status(&leader.status(&id)?)))
 }
 
 /// While this server leads, applies the rule to each sweep that has a running job.

@@ -1,8 +1,8 @@
 //! `trimtab status`: how one job is doing.
 
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use indicatif::{HumanBytes, HumanCount};
+use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use serde::Serialize;
 use trimtab_launcher::failure::Outcome;
 use trimtab_pool::ClientError;
@@ -48,6 +48,7 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
         ("state", format!("{}{reason}", job.state)),
         ("saved", format!("step {} of {}{digest}", job.saved_step, job.steps)),
     ];
+    lines.extend(describe_archived(job).map(|words| ("archived", words)));
     lines.extend(job.computing.map(|it| ("now", describe_computing(it))));
     lines.extend(
         job.parent.iter().map(|parent| ("fork of", format!("{}, at step {}", parent.id, parent.step))),
@@ -91,6 +92,12 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
         lines.extend(report.warnings.iter().map(|warning| ("warning", warning.clone())));
     }
     lines
+}
+
+fn describe_archived(job: &JobStatus) -> Option<String> {
+    let archived_at = Duration::try_from_secs_f64(job.archived_at?).ok()?;
+    let age = UNIX_EPOCH.elapsed().ok()?.saturating_sub(archived_at);
+    Some(format!("step {}, {} ago", job.archived_step?, HumanDuration(age)))
 }
 
 fn describe_serving(seconds: Option<f64>) -> String {
