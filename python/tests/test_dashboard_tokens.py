@@ -3,17 +3,15 @@
 import contextlib
 import http.server
 import re
+import ssl
+import subprocess
 import threading
 import urllib.error
 import urllib.request
 
 import pytest
-from playwright.sync_api import expect
-from test_monitoring import Pool, eventually, page  # noqa: F401
-
-
-class TokenLeak(Exception):
-    pass
+from playwright.sync_api import Error, expect
+from test_monitoring import PROGRAM, Pool, eventually, page  # noqa: F401
 
 
 @pytest.fixture
@@ -83,12 +81,25 @@ def test_nor_from_a_page_that_is_reloaded(pool, page):  # noqa: F811
         assert pool.token not in page.evaluate("JSON.stringify([sessionStorage, localStorage, location])")
 
 
-@pytest.mark.xfail(strict=True, raises=TokenLeak, reason="see docs/known-issues.md")
 def test_whoever_takes_the_port_of_a_server_gets_no_token_from_a_user_who_signs_in(pool, page):  # noqa: F811
     page.goto(pool.url)
     page.get_by_label("Token").fill(pool.token)
     with impostor(pool) as requests:
         page.keyboard.press("Enter")
         expect(page.locator(".notice.bad")).to_be_visible()
-    if pool.token in "".join(requests):
-        raise TokenLeak
+    assert pool.token not in "".join(requests)
+
+
+def test_the_printed_address_opens_the_dashboard_and_no_impostors_page(pool, page):  # noqa: F811
+    up = [PROGRAM, "cluster", "up", "--hosts=3", "--no-restart", "--dir", pool.folder / "cluster"]
+    printed = subprocess.run(up, check=True, capture_output=True, text=True)
+    url, authority = re.search(
+        r"dashboard: +(\S+) .* trust (\S+)\)", printed.stdout + printed.stderr
+    ).groups()
+    assert urllib.request.urlopen(url, context=ssl.create_default_context(cafile=authority)).status == 200
+    tab = page.context.browser.new_page(ignore_https_errors=True)
+    tab.goto(f"{url}/#/hosts&token={pool.token}")
+    expect(tab.locator("#connection")).to_contain_text("live")
+    with impostor(pool) as requests, pytest.raises(Error, match="ERR_"):
+        page.goto(url)
+    assert not requests

@@ -9,6 +9,11 @@ const TIMEOUT_MS = 30_000;
 /** { token, ticket?, proof_key? }, unless the page was reloaded after the user had signed in. */
 let user = null;
 
+/** A ticket that stands for nobody. With it, the server that sent this page can prove that it still has its port. */
+const visitor = { token: "visitor" };
+const isPlain = location.protocol === "http:";
+const arrival = isPlain && fetchTicket(visitor).catch(() => {});
+
 export class Refusal extends Error {
   constructor(status, message) {
     super(message);
@@ -49,11 +54,15 @@ async function signIn(asking) {
   if (/[^ -~]/.test(asking.token)) {
     throw new Refusal(401, "no token has such characters; paste it without quotes or anything else around it");
   }
-  if (location.protocol !== "http:") return sessionStorage.setItem(STORED, asking.token);
-  // A page that kept trying would give the token to whoever comes next.
-  await fetchTicket(asking).catch(() => {
+  if (!isPlain) return sessionStorage.setItem(STORED, asking.token);
+  try {
+    await arrival;
+    if (crypto.subtle && !(await isSameServer(visitor))) throw new Error("another program has the port");
+    await fetchTicket(asking);
+  } catch {
+    // A page that kept trying would give the token to whoever comes next.
     throw new Refusal(401, "the server has not taken the token; check that it runs, and sign in again");
-  });
+  }
 }
 
 async function fetchTicket(asking) {

@@ -70,7 +70,7 @@
 | [DB1, DB3, DB6](db1-db3-db6-old-figures-shown-as-current.md) | The dashboard showed old figures as current. |
 | [DB2, RN20, DB4, DB5, DB7](db2-rn20-db4-db5-db7-figures-under-another-name.md) | The dashboard showed figures under the wrong name. |
 | [DB8, DB10](db8-db10-small-faults-of-the-dashboard.md) | The dashboard lacked figures, and explained mistakes badly. |
-| [E25](e25-a-browser-sends-its-token.md) | An open page sent its token to whoever took the port. Signing in still does. |
+| [E25](e25-a-browser-sends-its-token.md) | A page sent its token to whoever took the port. |
 | [CT6, CT7, CT8, CT15](ct6-ct7-ct8-ct15-two-jobs-with-the-same-values.md) | A sweep mixed two jobs that had the same values. |
 | [CT9, OP1, OP3, OP4](ct9-op1-op3-op4-sweeps-across-releases-and-pools.md) | Sweeps went wrong across releases, pools and restores. |
 | [RN11, RN18](rn11-rn18-columns-of-an-export.md) | `steps --parquet` left out a boolean, and refused many sources. |

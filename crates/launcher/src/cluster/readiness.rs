@@ -74,7 +74,14 @@ impl Running {
 
     /// Where the dashboard is, and how to sign in. The token itself is never printed.
     pub fn dashboard_hint(&self) -> String {
-        format!("{} (the token is in {})", self.layout.api_urls()[0], self.folder.token().display())
+        let Access { urls, authority } = self.access();
+        let authority = authority.map(|path| format!("; have your browser trust {}", path.display()));
+        format!(
+            "{} (the token is in {}{})",
+            urls[0],
+            self.folder.token().display(),
+            authority.unwrap_or_default()
+        )
     }
 
     /// Waits until every process has joined. Fails if no server answers; if others do not, says which and why.
