@@ -366,6 +366,32 @@ def test_an_administrators_code_runs_without_a_sandbox_only_if_its_host_allows_t
         job.wait(TIMEOUT_S)
 
 
+def test_a_local_cluster_runs_no_code_without_a_sandbox_unless_it_is_told_to(tmp_path):
+    def run(*words):
+        command = [shutil.which(find_program()), *words, "--dir=pool"]
+        without_bwrap = {**os.environ, "PATH": str(tmp_path / "empty")}
+        return subprocess.run(command, check=False, cwd=tmp_path, env=without_bwrap, capture_output=True, text=True)
+
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code/model.py").write_text(f"open('{tmp_path}/ran', 'w')")
+    model = "model = { code = 'code', vocab = 256 }"
+    (tmp_path / "job.toml").write_text(f"steps = 1\ndata.path = 'data'\n{model}")
+    refused = run("run", "job.toml", f"--python=default={sys.executable}")
+    assert refused.returncode == 2 and "--allow-unconfined-code" in refused.stderr
+    assert not (tmp_path / "ran").exists()
+    run("run", "job.toml", f"--python=default={sys.executable}", "--allow-unconfined-code")
+    assert (tmp_path / "ran").exists()
+
+    allow, forbid = "--allow-unconfined-code", "--no-allow-unconfined-code"
+    for flags, is_allowed in [([], False), ([allow], True), ([], True), ([forbid], False)]:
+        try:
+            assert run("cluster", "up", "--hosts=1", *flags).returncode == 0
+            processes = json.loads((tmp_path / "pool/cluster.json").read_text())["processes"]
+            assert any(allow in process["argv"] for process in processes) == is_allowed
+        finally:
+            run("cluster", "down")
+
+
 def test_after_a_loss_the_hosts_that_have_the_model_train_while_a_spare_builds_it(make_lab, tmp_path):
     lab, python = make_lab(hosts=2), f"--python=own={sys.executable}"
     keys = lab.job_with(MODEL, "long", steps=10**6, min_hosts=1, tokens_per_step=2048, **{"torch.environment": "own"})

@@ -117,13 +117,22 @@ class Cluster(Pool):
 
     Its jobs stay in `dir`. They can be read after the block, and unfinished ones go on in the next.
     `spot` adds so many spot hosts. By default the pool keeps those that it had.
+    `allow_unconfined_code` lets your own model run where no sandbox works, and the pool keeps that too.
     """
 
     def __init__(
-        self, dir: Path, hosts: int = 4, *, spot: int | None = None, data_roots: Sequence[Path] = ()
+        self,
+        dir: Path,
+        hosts: int = 4,
+        *,
+        spot: int | None = None,
+        data_roots: Sequence[Path] = (),
+        allow_unconfined_code: bool = False,
     ) -> None:
         super().__init__(dir)
         self._flags = [*options(hosts=hosts, spot=spot), *(f"--data-root={root}" for root in data_roots)]
+        if allow_unconfined_code:
+            self._flags.append("--allow-unconfined-code")
 
     def __enter__(self) -> Self:
         try:

@@ -6,8 +6,11 @@
 
 **Cause.** A host took an administrator's trust in the code for its operator's consent.
 
-**Fix.** It now needs `--allow-unconfined-code`. Otherwise it is left out of the job, with that reason. The launcher passes the flag, since its hosts run as the pool's administrator, and `trimtab run` must work in a default container. The trial in `submit` likewise runs with its user's own rights if it has no sandbox.
+**Fix.** It now needs `--allow-unconfined-code`. Otherwise it is left out of the job, with that reason. `cluster up` and `run` take the flag and keep it, and `run` refuses at once without it.
+The trial in `submit` runs with its user's own rights if it has no sandbox, since that is their own code on their own machine, which need not have bubblewrap.
 
-**Test.** `test_an_administrators_code_runs_without_a_sandbox_only_if_its_host_allows_that`.
+**A wrong guess.** At first the launcher always passed the flag, since its hosts run as the pool's administrator. But a pool can have other administrators, its hosts can be on other machines, and a model's code is often a stranger's.
+
+**Tests.** `test_an_administrators_code_runs_without_a_sandbox_only_if_its_host_allows_that`, and `test_a_local_cluster_runs_no_code_without_a_sandbox_unless_it_is_told_to`.
 
 **Cost.** A pool in default containers, as with the Helm chart, must add the flag for its PyTorch jobs to go on. The changelog says so.

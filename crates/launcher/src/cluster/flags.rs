@@ -38,6 +38,9 @@ pub struct Flags {
     /// Give hosts the default number of threads
     #[arg(long, help_heading = DROPPING)]
     no_threads: bool,
+    /// Run model code only in a sandbox
+    #[arg(long, conflicts_with = "allow_unconfined_code", help_heading = DROPPING)]
+    no_allow_unconfined_code: bool,
     /// Listen for hosts on loopback
     #[arg(long, conflicts_with = "address", help_heading = DROPPING)]
     no_address: bool,
@@ -101,6 +104,11 @@ impl Flags {
         keep(&mut next.tls.tls_key, &tls.tls_key, self.no_tls_certificate);
         keep(&mut next.tls.tls_ca, &tls.tls_ca, self.no_tls_certificate || self.no_tls_ca);
         keep(&mut next.local.python, &local.python, self.no_python);
+        keep(
+            &mut next.local.allow_unconfined_code,
+            &local.allow_unconfined_code,
+            self.no_allow_unconfined_code,
+        );
         keep(&mut next.local.threads, &local.threads, self.no_threads);
         keep(&mut next.local.encryption, &local.encryption, false);
         if next.api_name.is_some() && next.tls.tls_certificate.is_none() {
@@ -123,6 +131,7 @@ impl Settings {
     /// The settings of `trimtab run` in the folder of a pool that has these. It keeps what its job needs or is protected by.
     pub fn for_run(&self, hosts: usize, mut local: LocalSettings) -> Self {
         keep(&mut local.python, &self.local.python, false);
+        keep(&mut local.allow_unconfined_code, &self.local.allow_unconfined_code, false);
         keep(&mut local.encryption, &self.local.encryption, false);
         Self {
             hosts,

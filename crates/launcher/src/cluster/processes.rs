@@ -246,7 +246,7 @@ impl Layout {
         {
             argv.value("--python", format!("{name}={}", path.display()));
         }
-        argv.switch("--allow-unconfined-code", true);
+        argv.switch("--allow-unconfined-code", self.settings.local.allow_unconfined_code);
         if let Some(seconds) = self.settings.notice {
             argv.value("--notice", seconds);
         }

@@ -47,6 +47,13 @@ pub struct LocalSettings {
     #[arg(long, value_name = "NAME=PATH")]
     pub python: Vec<NamedPython>,
 
+    /// Let hosts without a sandbox run an administrator's model code, with all their own rights
+    // It lets PyTorch jobs run where bubblewrap cannot, as in a default container. It is off because that code can then
+    // read the pool's secret and every job. Turn it on if you trust all code that administrators submit. See
+    // journal/bugs/pytorch/e30-unconfined-code-of-an-administrator.md.
+    #[arg(long)]
+    pub allow_unconfined_code: bool,
+
     /// For the operator's own etcd.
     #[command(flatten)]
     pub etcd_tls: EtcdTlsArgs,
