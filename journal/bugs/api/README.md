@@ -80,3 +80,4 @@
 | [CA8](ca8-waiting-for-a-stopped-sweep.md) | `Sweep.wait()` returned while its jobs were queued. |
 | [WD1](wd1-a-repeated-fork-undoes-changes.md) | A repeated fork undid its owner's settings. |
 | [WD2](wd2-a-sweep-with-moved-data.md) | A repeated sweep did not give moved data to changed members. |
+| [Listed twice](one-fault-listed-twice.md) | With `save.every` above 1, the dashboard listed one fault twice. |

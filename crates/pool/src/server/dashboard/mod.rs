@@ -22,6 +22,9 @@ use super::error::{ApiError, Query, Reply};
 use super::lookup::OwnJob;
 use crate::api::Recovery;
 
+/// A time may be rounded on its way through JSON.
+const SAME_TIME_SECONDS: f64 = 1e-4;
+
 pub(super) fn router() -> Router<Server> {
     assets::router().merge(tickets::router())
 }
@@ -65,17 +68,22 @@ pub(super) async fn timeline(
 }
 
 /// Adds the recoveries that the leader saw. It knows their causes, and also those too short to show in the records.
+///
+/// The leader names the last step of the save that ended a recovery, and the records name the first that was computed after
+/// it. The steps of one save have the same `saved_at`.
 fn add_causes(Timeline { from_step, to_step, recoveries, .. }: &mut Timeline, seen: &[Recovery]) {
-    for seen in seen.iter().filter(|seen| (*from_step..=*to_step).contains(&seen.step)) {
+    for seen in seen {
         let (step, cause) = (seen.step, Some(seen.cause.clone()));
-        match recoveries.binary_search_by_key(&step, |found| found.step) {
-            Ok(index) => recoveries[index].cause = cause,
-            Err(index) => {
-                let (saved_at, gap_seconds, hosts) = (seen.at, seen.seconds, seen.hosts);
-                let unmarked =
-                    Interruption { step, saved_at, gap_seconds, hosts, left: vec![], joined: vec![], cause };
-                recoveries.insert(index, unmarked);
-            }
+        let is_of_its_save = |found: &Interruption| {
+            found.step == step || found.step < step && (found.saved_at - seen.at).abs() < SAME_TIME_SECONDS
+        };
+        if let Some(found) = recoveries.iter_mut().find(|found| is_of_its_save(found)) {
+            found.cause = cause;
+        } else if (*from_step..=*to_step).contains(&step) {
+            let (saved_at, gap_seconds, hosts) = (seen.at, seen.seconds, seen.hosts);
+            let unmarked =
+                Interruption { step, saved_at, gap_seconds, hosts, left: vec![], joined: vec![], cause };
+            recoveries.insert(recoveries.partition_point(|found| found.step < step), unmarked);
         }
     }
 }
