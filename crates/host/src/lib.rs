@@ -114,7 +114,7 @@ pub async fn serve_until_notice(
     let exits_at = notice.map(|notice| Instant::now() + notice).shared();
     let HostConfig { info, servers, endpoint, disk, machine, python, job_program } = config;
     assert!(!servers.is_empty(), "a host needs the address of a server");
-    let disk_meter = Meter::default();
+    let (disk_meter, mut is_empty) = (Meter::default(), disk.began_empty());
     let metered = vitals::MeteredDisk { disk: disk.clone(), meter: disk_meter.clone() };
     let blob_store = BlobStore::new(info.peer.id.clone(), Arc::new(metered)).on(machine.platform);
     blob_store.begin_incarnation(((machine.platform.unix_time_s)() * 1e9) as u64);
@@ -129,6 +129,8 @@ pub async fn serve_until_notice(
         let (last_work, mut deposed) = (&Mutex::new(LastWork::default()), None);
         loop {
             let lost_at = Instant::now();
+            // Only the first welcome finds it so.
+            let is_empty = std::mem::take(&mut is_empty);
             let hello = || {
                 let last_work = last_work.lock();
                 Hello {
@@ -138,6 +140,7 @@ pub async fn serve_until_notice(
                     leaderless_for: Some(lost_at.elapsed()),
                     idle_for: last_work.worked_at().map(|at| at.elapsed()),
                     running: last_work.running().cloned(),
+                    is_empty,
                 }
             };
             let (endpoint, hello, last_leader) = (&endpoint, &hello, deposed.take());

@@ -197,6 +197,10 @@ impl Disk for MeteredDisk {
         self.disk.file_count()
     }
 
+    fn began_empty(&self) -> bool {
+        self.disk.began_empty()
+    }
+
     async fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes().await
     }

@@ -83,5 +83,5 @@
 | [E38](e38-revoked-tokens.md) | Revoked tokens used up the register for good. |
 | [No id](a-first-step-in-doubt.md) | A first step that an absent host had was called lost. |
 | [WD5](wd5-concurrent-forced-deletions.md) | Concurrent forced deletions deleted a paused job. |
-| [WD4](wd4-a-namesake-after-a-pause.md) | A refused namesake takes a paused host's place (open). |
 | [No id](a-late-revision-taken-for-a-loss.md) | A new leader announced a loss of a store that had lost nothing. |
+| [WD4](wd4-a-namesake-after-a-pause.md) | A refused namesake took a paused host's place. |

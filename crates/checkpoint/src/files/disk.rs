@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 use tokio::time::timeout;
 
+use super::FileId;
 use super::Identity;
 use super::synced::Synced;
 
@@ -81,6 +82,10 @@ pub trait Disk: Send + Sync {
     fn file_count(&self) -> u64 {
         0
     }
+    /// Whether it is known to have had none of a pool's files when this process took it. This never waits.
+    fn began_empty(&self) -> bool {
+        false
+    }
     /// The space left.
     async fn free_bytes(&self) -> io::Result<u64>;
     /// Whether nothing shows that the folder is new, or a restored copy, since it was last sealed.
@@ -102,6 +107,7 @@ pub struct LocalDisk {
     capacity_bytes: Option<u64>,
     release_thread_memory: fn(),
     identity: Option<Arc<Identity>>,
+    began_empty: bool,
 }
 
 impl LocalDisk {
@@ -114,6 +120,7 @@ impl LocalDisk {
             capacity_bytes: None,
             release_thread_memory: || (),
             identity: None,
+            began_empty: false,
         }
     }
 
@@ -129,7 +136,9 @@ impl LocalDisk {
 
     /// Lists nothing while the folder is somebody else's, and keeps its seal.
     pub fn with_identity(self, identity: Arc<Identity>) -> Self {
-        Self { identity: Some(identity), ..self }
+        let is_stored = |entry: fs::DirEntry| entry.file_name().to_str().and_then(FileId::parse).is_some();
+        let began_empty = fs::read_dir(&self.folder).is_ok_and(|entries| !entries.flatten().any(is_stored));
+        Self { identity: Some(identity), began_empty, ..self }
     }
 
     /// Runs `work`, which only reads.
@@ -317,6 +326,10 @@ impl Disk for LocalDisk {
 
     fn file_count(&self) -> u64 {
         self.synced.file_count()
+    }
+
+    fn began_empty(&self) -> bool {
+        self.began_empty
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {

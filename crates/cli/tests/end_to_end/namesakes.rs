@@ -9,7 +9,6 @@ use rustix::process::Signal;
 use crate::support::{Workspace, reserved_port, signal, wait_until};
 
 #[test]
-#[should_panic(expected = "the host with the files is refused")]
 fn a_host_that_has_paused_gets_its_place_back_from_a_refused_namesake() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2 --no-restart");
@@ -41,4 +40,5 @@ fn a_host_that_has_paused_gets_its_place_back_from_a_refused_namesake() {
     signal(host.pid, Signal::CONT);
     wait_until("an answer to the host", || is_refused(&host.id) || is_shown(&host.address));
     assert!(is_shown(&host.address), "the host with the files is refused");
+    workspace.run("export small --dir pool exported");
 }

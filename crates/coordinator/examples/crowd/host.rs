@@ -84,6 +84,7 @@ async fn follow(
         leaderless_for: Some(Duration::ZERO),
         idle_for: None,
         running: None,
+        is_empty: false,
     };
     sender.send(&hello, Bytes::new()).await?;
     receiver.receive::<Greeting>(MESSAGE_BYTES_MAX).await?.0?;

@@ -38,6 +38,8 @@ pub(crate) struct HostEntry {
     pub leader_woke_at: Option<Instant>,
     /// How it had introduced itself in that session.
     pub lost_info: Option<HostInfo>,
+    /// When its present process took the place of another, if it came with an empty disk.
+    pub stands_in_since: Option<Instant>,
     /// Until when the copies that it has sent explain a link that looks slow.
     pub sends_repairs_until: Option<Instant>,
     pub draining: bool,
@@ -97,6 +99,8 @@ pub(crate) struct Session {
     pub awaits_repair: Option<AwaitedRepair>,
     /// What it was working on when it connected, until that is stopped or adopted.
     pub running: Option<Running>,
+    /// Whether it had no files when it connected.
+    pub came_empty: bool,
     /// Until when its previous leader may still count it as a follower.
     pub counted_elsewhere_until: Instant,
 }
@@ -148,6 +152,10 @@ impl State {
         let is_spot = session.info.is_spot;
         let is_new = !self.hosts.contains_key(&peer.id);
         let host = self.hosts.entry(peer.id.clone()).or_default();
+        let earlier = host.session.as_ref().map(|it| &it.info).or(host.lost_info.as_ref());
+        if earlier.is_none_or(|earlier| earlier.peer.address != peer.address) {
+            host.stands_in_since = (session.came_empty && !is_new).then(Instant::now);
+        }
         (host.session, host.last_rank) = (Some(session), host.last_rank.take().or(last_rank));
         // A new host has no vote until the others have given it one.
         host.is_examined = is_new;

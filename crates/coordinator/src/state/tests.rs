@@ -43,6 +43,7 @@ fn join(state: &mut State, name: &str, number: u64) -> CancellationToken {
         notice: None,
         awaits_repair: None,
         running: None,
+        came_empty: false,
         counted_elsewhere_until: Instant::now(),
     };
     assert_eq!(orders_after(state, Event::Joined(session.into(), None, None)), ["announce", "repair"]);

@@ -168,6 +168,7 @@ impl Cluster {
             leaderless_for: Some(Duration::ZERO),
             idle_for: None,
             running: None,
+            is_empty: false,
         };
         sender.send(&hello, Default::default()).await.unwrap();
         let (greeting, _) = receiver.receive::<Result<(), String>>(1 << 10).await.unwrap();

@@ -3,7 +3,8 @@
 //! Invariants:
 //! - A host is present exactly while its session is open. A new connection with the same id and address ends the old
 //!   session, so a restart is always noticed. One from another address is welcome only once the old session has ended, since it
-//!   may be another machine, which lacks the host's files.
+//!   may be another machine, which lacks the host's files. A process that has taken a host's place with an empty disk
+//!   gives it back to one with files, for [`STAND_IN_FOR`] and whenever a job has lost any.
 //! - The store records only which stable hosts exist, which are draining and by what order, and which are forgotten while the register
 //!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
@@ -33,7 +34,7 @@ use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, send_with_beats};
 
 use crate::error::Deposed;
 use crate::state::register::drains::DrainOrder;
-use crate::state::{Event, HostEntry, Session, State, counted_for};
+use crate::state::{Event, HostEntry, JobEntry, Session, State, counted_for};
 use crate::store::TermStore;
 use crate::tasks::term::Term;
 
@@ -41,6 +42,8 @@ const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has connected for this long.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
+/// After this long, a replacement may have steps that the disk which it has replaced lacks.
+const STAND_IN_FOR: Duration = Duration::from_secs(600);
 const NAMESAKE_POLL: Duration = Duration::from_millis(50);
 const REMEMBER_EVERY: Duration = Duration::from_millis(500);
 
@@ -59,7 +62,7 @@ pub(crate) async fn admit(term: &Arc<Term>, acceptor: &mut Acceptor) {
 async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let protocol = connection.peer_protocol();
     let (mut sender, mut receiver) = connection.split();
-    let Ok((Hello { numerics, info, last_rank, leaderless_for, idle_for, running }, _)) =
+    let Ok((Hello { numerics, info, last_rank, leaderless_for, idle_for, running, is_empty }, _)) =
         receiver.receive(MESSAGE_BYTES_MAX).await
     else {
         return;
@@ -67,7 +70,7 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let Some(leaderless_for) = leaderless_for else {
         // It answers the roll call of a server that still believes that it leads, and leaves that one if it is welcome here.
         if !term.tenure.borrow().is_lapsing() && term.state().session(&info.peer.id).is_none() {
-            let greeting = greet(&term, numerics, &info.peer);
+            let greeting = greet(&term, numerics, &info.peer, is_empty);
             let _ = timeout(info.heartbeat_timeout, sender.send(&greeting, Bytes::new())).await;
         }
         return;
@@ -76,11 +79,11 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let heartbeat_timeout = info.heartbeat_timeout;
     sender.set_timeout(Some(heartbeat_timeout));
     receiver.set_timeout(Some(heartbeat_timeout));
-    if timeout(heartbeat_timeout / 2, await_word_of_namesake(&term, &info.peer)).await.is_err() {
+    if timeout(heartbeat_timeout / 2, await_word_of_namesake(&term, &info.peer, is_empty)).await.is_err() {
         // The host calls again.
         return;
     }
-    let greeting = greet(&term, numerics, &info.peer);
+    let greeting = greet(&term, numerics, &info.peer, is_empty);
     if sender.send(&greeting, Bytes::new()).await.is_err() || greeting.is_err() {
         return;
     }
@@ -98,6 +101,7 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
         notice: None,
         awaits_repair: None,
         running,
+        came_empty: is_empty,
     };
     tracing::debug!(host = %id, "joined");
     term.handle(Event::Joined(session.into(), last_rank, worked_at));
@@ -119,14 +123,14 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     term.handle(Event::Left(&id, number, heard_at));
 }
 
-fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
+fn greet(term: &Term, numerics: u32, peer: &Peer, is_empty: bool) -> Greeting {
     if numerics != NUMERICS_VERSION {
         return Err(format!(
             "it computes with arithmetic version {numerics} and the server with {NUMERICS_VERSION}, so their bits \
              would differ; run the same version of trimtab on both"
         ));
     }
-    match namesake(&term.state(), peer) {
+    match namesake(&term.state(), peer, is_empty) {
         Some(session) => Err(format!(
             "the host at {} also calls itself {}; stop it, or give each host an --id of its own",
             session.info.peer.address, peer.id
@@ -135,16 +139,20 @@ fn greet(term: &Term, numerics: u32, peer: &Peer) -> Greeting {
     }
 }
 
-/// The session of a host that has the same id, and another address.
-fn namesake<'a>(state: &'a State, peer: &Peer) -> Option<&'a Session> {
-    state.session(&peer.id).filter(|session| session.info.peer.address != peer.address)
+/// The session of a host that has the same id, and another address, unless it must give way to `peer`.
+fn namesake<'a>(state: &'a State, peer: &Peer, is_empty: bool) -> Option<&'a Session> {
+    let session = state.session(&peer.id).filter(|session| session.info.peer.address != peer.address)?;
+    let lacks_files =
+        |job: &JobEntry| job.live.copies.as_ref().is_some_and(|(copies, _)| copies.lost.is_some());
+    let gives_way = |since: Instant| since.elapsed() < STAND_IN_FOR || state.jobs.values().any(lacks_files);
+    (is_empty || !state.hosts[&peer.id].stands_in_since.is_some_and(gives_way)).then_some(session)
 }
 
 /// Waits until such a host has gone, or has shown that it still runs.
-async fn await_word_of_namesake(term: &Term, peer: &Peer) {
+async fn await_word_of_namesake(term: &Term, peer: &Peer, is_empty: bool) {
     let began = Some(Instant::now());
     let is_silent =
-        |state: &State| namesake(state, peer).is_some() && state.hosts[&peer.id].heard_at <= began;
+        |state: &State| namesake(state, peer, is_empty).is_some() && state.hosts[&peer.id].heard_at <= began;
     while is_silent(&term.state()) {
         sleep(NAMESAKE_POLL).await;
     }
