@@ -139,3 +139,28 @@ fn a_job_that_did_not_store_the_settings_of_its_folder_exports_them_while_that_e
     write(ExportFile::Config, &other.config_json(None, 0).unwrap());
     assert!(job.with_settings_of_its_folder(&roots).is_none());
 }
+
+#[test]
+fn a_job_that_did_not_store_side_files_gets_them_from_a_folder_with_the_same_settings() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = trimtab_data::write_synthetic(&folder.path().join("data"), 64, &[("a", 600_000)]).unwrap();
+    let text = "steps = 1\ndata.path = 'data'\nmodel = { hidden = 16, heads = 1, experts = 3, seq_len = 32 }";
+    let source = Job::bind(JobSpec::parse(text, &[]).unwrap(), &data).unwrap();
+    let (mut weights, file_bytes) =
+        safetensors_header(source.spec.tensors(source.vocab).unwrap(), |_| Default::default());
+    weights.resize(file_bytes as usize, 0);
+    let write = |name: &str, bytes: &[u8]| fs::write(folder.path().join(name), bytes).unwrap();
+    write(ExportFile::Weights.name(), &weights);
+    write(ExportFile::Config.name(), &source.config_json(None, 0).unwrap());
+    let init = [format!("init.path={}", folder.path().display())];
+    let bind = || Job::bind(JobSpec::parse(text, &init).unwrap(), &data).unwrap();
+    let (saved, roots, side) = (bind(), Default::default(), "preprocessor_config.json");
+    write(side, b"{}");
+    write(ExportFile::Tokenizer.name(), &data.tokenizer_json().unwrap());
+
+    assert_eq!(bind().spec.protocol_needed(), Some(16));
+    assert_eq!(saved.side_file(side, &roots).unwrap().unwrap(), b"{}");
+    assert!(saved.base_model(&roots).post_processor().is_some());
+    write(ExportFile::Config.name(), &source.config_json([7], 0).unwrap());
+    assert_eq!(saved.side_file(side, &roots).unwrap(), None);
+}
