@@ -42,6 +42,11 @@ impl<'a> Spread<'a> {
         self.stable_hosts > 0
     }
 
+    /// Whether the file has its copies, and as many on stable hosts as a pool that has so many `stable_hosts` owes it.
+    pub fn is_enough(&self, stable_hosts: usize) -> bool {
+        self.hosts >= self.copies && self.stable_hosts >= stable_copies_owed(self.copies, stable_hosts)
+    }
+
     /// Whether this is in no way less safe than `other`.
     pub fn covers(&self, other: &Self) -> bool {
         self.hosts >= other.hosts
@@ -62,7 +67,8 @@ impl<'a> Spread<'a> {
         self.stable_hosts < stable_copies(self.copies)
     }
 
-    fn gains_a_stable_host(&self, site: Site<'_>) -> bool {
+    /// Whether it lacks a copy on a stable host, and this further `site` is one.
+    pub fn gains_a_stable_host(&self, site: Site<'_>) -> bool {
         !site.is_spot && self.lacks_a_stable_host()
     }
 
@@ -70,7 +76,8 @@ impl<'a> Spread<'a> {
         self.domains.len() < self.copies && !self.domains.contains(site.domain)
     }
 
-    fn add(&mut self, site: Site<'a>) {
+    /// Takes in a further holder.
+    pub fn add(&mut self, site: Site<'a>) {
         self.hosts = self.copies.min(self.hosts + 1);
         self.stable_hosts += usize::from(self.gains_a_stable_host(site));
         if self.gains_a_domain(site) {
@@ -88,6 +95,11 @@ pub fn count_copies(holders: &[Site<'_>]) -> usize {
 /// How many of a file's `copies` belong on stable hosts.
 fn stable_copies(copies: usize) -> usize {
     copies.saturating_sub(1).max(1)
+}
+
+/// How many of them must lie there in a pool of so many `stable_hosts`, however unfit those are. Nothing is saved with fewer.
+pub fn stable_copies_owed(copies: usize, stable_hosts: usize) -> usize {
+    stable_copies(copies).min(stable_hosts).max(1)
 }
 
 /// For each of the first `members` sites, the sites that hold its files, itself first.

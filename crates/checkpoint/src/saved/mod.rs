@@ -13,7 +13,9 @@ mod manifest;
 pub mod pieces;
 mod shards;
 
-pub use copies::{Site, Spread, copysets, count_copies, repair_targets, scattered_copysets};
+pub use copies::{
+    Site, Spread, copysets, count_copies, repair_targets, scattered_copysets, stable_copies_owed,
+};
 pub use evidence::{adoptable, proven_step, saved_up_to};
 pub use gradient_log::GradientLog;
 pub use history::Segment;

@@ -186,6 +186,11 @@ impl State {
         }
     }
 
+    /// How many stable hosts are not draining, present or not.
+    pub fn stable_host_count(&self) -> usize {
+        self.hosts.values().filter(|host| !host.is_spot() && !host.draining).count()
+    }
+
     /// How many hosts may hold files, present or not. Only stable ones are expected.
     pub fn pool_size(&self) -> usize {
         let spot_hosts = self.hosts.values().filter(|host| host.is_spot()).count();

@@ -6,12 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tokio::sync::mpsc;
 use tokio::time::Instant;
+use trimtab_checkpoint::saved::Spread;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::SelfTest;
 use trimtab_protocol as protocol;
 use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Report, Role};
 
-use crate::inventory::HostInventory;
 use crate::state::health::{is_too_slow_to_hold, links};
 use crate::state::jobs::assign::{Restored, host_shapes};
 use crate::state::jobs::ranks::in_rank_order;
@@ -120,16 +120,17 @@ impl Plan {
         let complete =
             !members.is_empty() && hosts.len() == members.len() && state.have_one_protocol(&members);
         let copies = restored.record.submission.job.spec.save.copies;
-        let are_all_spot = |hosts: &[&HostInventory]| hosts.iter().all(|host| host.is_spot);
+        let mut spread = Spread::of(hosts.iter().map(|host| host.site()), copies);
         for spare in spare_holders(state, &id.job, now) {
-            let is_wanted = spare.backoff.is_none()
-                || hosts.len() < copies
-                || !state.hosts[&spare.id].is_spot() && are_all_spot(&hosts);
+            let Some(host) = restored.inventory.host(&spare.id) else { continue };
+            let is_wanted =
+                spare.backoff.is_none() || hosts.len() < copies || spread.gains_a_stable_host(host.site());
             if is_wanted && !is_too_slow_to_hold(state, &id.job, &spare.id) {
-                hosts.extend(restored.inventory.host(&spare.id));
+                spread.add(host.site());
+                hosts.push(host);
             }
         }
-        if !complete || hosts.len() < copies || are_all_spot(&hosts) {
+        if !complete || !spread.is_enough(state.stable_host_count()) {
             let unlisted = restored.inventory.unanswered.clone();
             return Err(if unlisted.is_empty() { Ending::Dismissed } else { Ending::Unlisted(unlisted) });
         }

@@ -9,14 +9,19 @@
 //!   hosts in backoff cannot keep one there.
 //! - One job's listing never takes a host from another job.
 
+use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 
+use crate::state::jobs::suitability::{needs_stable_hosts_in_backoff, stable_holders};
 use crate::state::{Order, State, Task};
 
-/// The hosts that `job` was granted, except for those that are being probed.
+/// The hosts that `job` was granted or may need for its stable copies, except for those that are being probed.
 pub(crate) fn worth_waiting_for(state: &State, job: &JobId) -> Vec<HostId> {
     let may_answer = |id: &&HostId| state.hosts.get(*id).is_some_and(|host| !host.backoff.has_hung_disk);
-    state.jobs[job].live.grant.iter().filter(may_answer).cloned().collect()
+    let entry = &state.jobs[job];
+    let needs_any = needs_stable_hosts_in_backoff(state, entry, Instant::now());
+    let stable = stable_holders(state).filter(|id| needs_any && !entry.live.grant.contains(id));
+    entry.live.grant.iter().chain(stable).filter(may_answer).cloned().collect()
 }
 
 impl State {

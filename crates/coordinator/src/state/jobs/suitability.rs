@@ -3,6 +3,7 @@
 //! Invariants:
 //! - The answer for one job never depends on what another job needs.
 //! - A host in backoff is a last resort. A job gets as few of them as it needs, and first those whose backoff ends first.
+//! - A spot host never stands in for a stable one. A job that lacks the stable hosts which its pool owes it does not run.
 //! - A host counts as a trainer for a job only if it has the memory that the policy has worked out for that job.
 //! - A generation whose copies lie in too few failure domains ends as soon as a spare holder in another domain has listed its
 //!   disk. The next is planned from the same spares, so it has that domain. A spare that keeps being lost, or whose disk has
@@ -13,7 +14,7 @@
 use std::collections::BTreeSet;
 
 use tokio::time::Instant;
-use trimtab_checkpoint::saved::Spread;
+use trimtab_checkpoint::saved::{Spread, stable_copies_owed};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::HostInfo;
 
@@ -54,21 +55,26 @@ pub(crate) fn holders(state: &State) -> impl Iterator<Item = &HostInfo> {
 pub(crate) struct CopyRule {
     copies: usize,
     racks: usize,
+    /// How many of the copies must be on stable hosts.
+    pub stable_copies: usize,
 }
 
 impl CopyRule {
     pub fn of(state: &State, entry: &JobEntry) -> Self {
         let spec = &entry.record.submission.job.spec;
-        Self { copies: spec.save.copies, racks: state.min_racks(spec) }
+        let copies = spec.save.copies;
+        // Any pool owes one, and counting its hosts for every job would slow the scheduler down.
+        let stable_hosts = if copies > 2 { state.stable_host_count() } else { 1 };
+        Self { copies, racks: state.min_racks(spec), stable_copies: stable_copies_owed(copies, stable_hosts) }
     }
 
-    /// Whether the `holders` are enough, span enough racks, and include a stable host.
+    /// Whether the `holders` are enough, span enough racks, and include enough stable hosts.
     pub fn is_met_by<'a>(self, holders: impl Iterator<Item = &'a HostInfo>) -> bool {
-        let (mut racks, mut has_stable) = (BTreeSet::new(), false);
+        let (mut racks, mut stable) = (BTreeSet::new(), 0);
         holders.zip(1..).any(|(info, count)| {
             racks.insert(&info.domain);
-            has_stable |= !info.is_spot;
-            count >= self.copies && racks.len() >= self.racks && has_stable
+            stable += usize::from(!info.is_spot);
+            count >= self.copies && racks.len() >= self.racks && stable >= self.stable_copies
         })
     }
 }
@@ -82,6 +88,13 @@ pub(crate) fn has_holders(state: &State, entry: &JobEntry, is_allowed: impl Fn(&
 /// The stable hosts that could keep copies. No job runs without one that has room for it.
 pub(crate) fn stable_holders(state: &State) -> impl Iterator<Item = &HostId> {
     state.hosts.keys().filter(|id| !state.hosts[*id].is_spot() && may_hold_copies(state, id))
+}
+
+/// Whether the job cannot keep its copies on stable hosts that are not in backoff.
+pub(super) fn needs_stable_hosts_in_backoff(state: &State, entry: &JobEntry, now: Instant) -> bool {
+    let is_fit =
+        |id: &&HostId| state.hosts[*id].backoff.active(now).is_none() && !entry.live.full_disks.has(id);
+    stable_holders(state).filter(is_fit).count() < CopyRule::of(state, entry).stable_copies
 }
 
 /// The hosts outside the job's grant that could keep its copies, with those in backoff last. They need not be able to train.
@@ -138,7 +151,10 @@ fn gains_a_domain_from(state: &State, job: &JobId, now: Instant, may_take: impl 
             && state.hosts[id].is_listed
             && !live.full_disks.was_recently_full(id, now)
     };
-    let is_taken = |spare: &Offer| spare.backoff.is_none() && !is_too_slow_to_hold(state, job, &spare.id);
+    let is_taken = |spare: &Offer| {
+        spare.backoff.is_none() && !is_too_slow_to_hold(state, job, &spare.id)
+            || site(&spare.id).is_some_and(|site| used.gains_a_stable_host(site))
+    };
     state.hosts.keys().any(adds_one)
         && spare_holders(state, job, now).iter().any(|spare| adds_one(&spare.id) && is_taken(spare))
 }

@@ -38,21 +38,21 @@ fn is_suspect(
 /// The hosts to leave out, as indices in `ids`. Unless just one end of a lone link is a suspect, the two take turns, in
 /// case the fault is one that probes cannot see.
 fn choose(hosts: &Hosts, ids: &[&HostId], dead: &DeadLinks, now: Instant) -> Cover {
-    choose_sparing(hosts, ids, dead, None, now)
+    choose_sparing(hosts, ids, dead, |_| false, now)
 }
 
 fn choose_sparing(
     hosts: &Hosts,
     ids: &[&HostId],
     dead: &DeadLinks,
-    spared: Option<usize>,
+    is_spared: impl Fn(usize) -> bool,
     now: Instant,
 ) -> Cover {
     dead.cover(|index| {
         let rank = |host: &HostEntry| {
             (is_suspect(host, ids, dead.peers(index), now), Reverse(host.backoff.offences()))
         };
-        (Some(index) != spared).then(|| hosts.get(ids[index]).map_or((false, Reverse(0)), rank))
+        (!is_spared(index)).then(|| hosts.get(ids[index]).map_or((false, Reverse(0)), rank))
     })
 }
 
@@ -65,14 +65,20 @@ pub(crate) fn choose_for(
     now: Instant,
 ) -> Cover {
     let stays = |cover: &Cover, id: &HostId| cover.keys().all(|&host| ids[host] != id);
-    let leaves_holders = |cover: &Cover| has_holders(state, &state.jobs[job], |id| stays(cover, id));
+    let is_cut_off = |id: &HostId| !state.hosts[id].backoff.dead_links.is_empty() && !ids.contains(&id);
+    let leaves_holders =
+        |cover: &Cover| has_holders(state, &state.jobs[job], |id| stays(cover, id) && !is_cut_off(id));
     let smallest = choose(&state.hosts, ids, dead, now);
     if leaves_holders(&smallest) {
         return smallest;
     }
     let lets_it_run =
         |cover: &Cover| leaves_holders(cover) && hosts_to_spare(state, job, |id| stays(cover, id)).is_some();
-    let mut others = smallest.keys().map(|&host| choose_sparing(&state.hosts, ids, dead, Some(host), now));
+    let is_spot = |host: usize| state.hosts.get(ids[host]).is_some_and(HostEntry::is_spot);
+    let is_cut_off_from_spot_hosts = |host: usize| !is_spot(host) && dead.peers(host).all(is_spot);
+    let sparing_one = |&host: &usize| choose_sparing(&state.hosts, ids, dead, |it| it == host, now);
+    let sparing_stable_hosts = || choose_sparing(&state.hosts, ids, dead, is_cut_off_from_spot_hosts, now);
+    let mut others = smallest.keys().map(sparing_one).chain(std::iter::once_with(sparing_stable_hosts));
     others.find(lets_it_run).unwrap_or(smallest)
 }
 
