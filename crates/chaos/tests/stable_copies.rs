@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use trimtab_chaos::nemesis::{Ailment, Disruption, Node, Order, Testbed};
+use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
@@ -122,4 +122,75 @@ fn a_drain_gives_its_stable_copies_to_a_host_in_backoff_before_it_ends() {
         assert!(cluster.order(Order::Drain(1), 60_000));
         assert_eq!(fewest_copies_on(cluster, [0, 2].into_iter()), 2);
     });
+}
+
+/// What the job's state takes on the `hosts`.
+fn state_bytes_on(cluster: &Scripted<'_>, hosts: impl Iterator<Item = Node>) -> u64 {
+    let files =
+        hosts.flat_map(|host| cluster.files(host).into_keys()).filter_map(|name| FileId::parse(&name));
+    files.filter(|file| file.kind.is_state()).map(|file| file.bytes).sum()
+}
+
+/// The files of the first step that the saved step names, which are its frozen weights.
+fn frozen_files(cluster: &Scripted<'_>) -> BTreeSet<FileId> {
+    saved_manifest(cluster).shard_files().filter(|file| file.step == 1).cloned().collect()
+}
+
+fn replace_with_empty_hosts(cluster: &mut Scripted<'_>, hosts: &[Node], after_ms: u64) {
+    cluster.disrupt(hosts, Disruption::Kill);
+    hosts.iter().for_each(|&host| cluster.replace_files(host, Files::new()));
+    cluster.wait(after_ms);
+    hosts.iter().for_each(|&host| cluster.revive(host));
+}
+
+const LARGE_FROZEN_WEIGHTS: [&str; 4] =
+    ["save.keep_every=0", "lora.rank=1", "lora.targets=['q_proj']", "model.expert_width=256"];
+
+#[test]
+fn frozen_weights_stay_in_their_files_and_once_on_the_stable_hosts_while_spot_hosts_are_replaced() {
+    on_a_job([3, 5], 2, &LARGE_FROZEN_WEIGHTS, |cluster| {
+        let (frozen, before_bytes) = (frozen_files(cluster), state_bytes_on(cluster, 0..3));
+        for (host, turn) in (3..8).cycle().zip(0..10) {
+            if turn % 2 == 0 {
+                assert!(cluster.give_notice(host, 25_000));
+                cluster.wait_until("it exits", |it| it.has_exited(host));
+            }
+            replace_with_empty_hosts(cluster, &[host], 2000);
+            await_all_hosts(cluster);
+            save_more(cluster, 2);
+        }
+        assert_eq!(frozen_files(cluster), frozen);
+        let bytes = state_bytes_on(cluster, 0..3);
+        assert!(bytes <= before_bytes * 11 / 10, "{before_bytes} bytes have become {bytes}");
+    });
+}
+
+/// The stable hosts' disks are as full as repair has made them, with too little room for a save.
+fn fill_the_stable_disks_with_second_copies(cluster: &mut Scripted<'_>) {
+    cluster.disrupt(&[3, 4, 5, 6, 7], Disruption::Kill);
+    (3..8).for_each(|host| cluster.replace_files(host, Files::new()));
+    cluster.wait(20_000);
+    assert_eq!(fewest_copies_on(cluster, 0..3), 2);
+    for host in 0..3 {
+        let used_bytes: usize = cluster.files(host).values().map(|bytes| bytes.len()).sum();
+        cluster.set_disk_capacity_of(host, used_bytes as u64 * 21 / 20);
+    }
+    (3..8).for_each(|host| cluster.revive(host));
+}
+
+#[test]
+fn second_copies_return_to_the_spot_hosts_and_leave_room_for_saves() {
+    let kept = ["save.keep_every=4", "model.expert_width=32"];
+    let logged = [kept[0], kept[1], "save.snapshot_every=4"];
+    for settings in [&LARGE_FROZEN_WEIGHTS[..], &kept, &logged] {
+        on_a_job([3, 5], 2, &[settings, &["min_hosts=5"]].concat(), |cluster| {
+            let frozen = frozen_files(cluster);
+            fill_the_stable_disks_with_second_copies(cluster);
+            let began_s = cluster.now_s();
+            save_more(cluster, 6);
+            assert!(cluster.now_s() - began_s < 30.0, "{settings:?}: {} s", cluster.now_s() - began_s);
+            assert_eq!(frozen_files(cluster), frozen);
+            assert!(fewest_copies_on(cluster, 0..3) >= 1 && fewest_copies_on(cluster, 0..8) >= 2);
+        });
+    }
 }

@@ -80,6 +80,8 @@ pub(crate) struct Live {
     pub spot_losses: Option<(u32, Instant)>,
     /// Every host that the running generation computes on or writes to.
     pub involved: Vec<HostId>,
+    /// The hosts on which it goes on with each file of an earlier generation, if this leader has started it.
+    pub log_holders: BTreeMap<FileId, BTreeSet<HostId>>,
     /// Whether a generation is running that has saved nothing yet.
     pub awaits_first_step: bool,
     /// The saved step when a generation last ended whose copies could have been in more failure domains.

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{
     Manifest, Site, Spread, drop_log, history, repair_targets, scattered_copysets,
 };
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 use trimtab_job::placement::{Chunks, HostShape, OwnerHint, Placement, SavePlan};
 use trimtab_protocol::{Assignment, DropLogEnd, Head, HostInfo, LastRank, Role};
@@ -17,6 +17,7 @@ use trimtab_protocol::{Assignment, DropLogEnd, Head, HostInfo, LastRank, Role};
 use crate::inventory::{HostInventory, Inventory};
 use crate::record::JobRecord;
 use crate::state::jobs::generation::Plan;
+use crate::state::repair::disks::{Disk, Disks};
 
 /// The copies of the saved step that repair is about to make.
 #[derive(Default)]
@@ -41,7 +42,7 @@ impl PlannedCopies {
 
 /// The assignments by rank.
 pub(crate) fn assignments(
-    Plan { id: generation, hosts, trainers, prepared, .. }: &Plan,
+    Plan { id: generation, hosts, full_hosts, trainers, prepared, .. }: &Plan,
     restored: &Restored,
     planned_copies: &PlannedCopies,
     term: u128,
@@ -103,22 +104,25 @@ pub(crate) fn assignments(
         let open = drop_log::still_open(log).iter().map(|file| (file.clone(), inventory.readable_from(file)));
         DropLogEnd { bytes: log.iter().map(|file| file.bytes).sum(), open_files: open.collect() }
     };
-    let (chunks, site_of) = (Chunks::of(job), BTreeMap::from_iter(hosts.iter().map(|it| &it.peer).zip(0..)));
-    // These must not depend on the owner, or a file would be copied for each of its chunks.
-    let frozen_holders = |source: &Source| {
-        let having = BTreeSet::from_iter(source.holders().filter_map(|peer| site_of.get(peer).copied()));
-        let mut chosen = repair_targets(&sites, &[], |site| having.contains(&site), job.spec.save.copies);
-        let is_writable = |site: usize| writable.contains_key(&hosts[site].peer);
-        chosen.extend(repair_targets(&sites, &chosen, is_writable, job.spec.save.copies));
-        chosen
-    };
+    let keepers = hosts.iter().map(|host| &host.peer.id).chain(full_hosts.iter().map(|(id, _)| id));
+    let keepers = Vec::from_iter(keepers.filter_map(|id| inventory.index_of(id)));
+    let disks = Disks::of(keepers.iter().map(|&host| Disk {
+        is_open: writable.contains_key(&inventory.hosts[host].peer),
+        ..inventory.disk(host)
+    }));
+    let keepers = Vec::from_iter(keepers.iter().map(|&host| &inventory.hosts[host]));
+    let chunks = Chunks::of(job);
+    let frozen = sources.iter().flatten().filter(|source| chunks.is_frozen(source.index));
+    let frozen_holders =
+        frozen_holders(frozen.map(|it| planned_copies.added_to(it)), &keepers, disks, job.spec.save.copies);
     let holders_to_go_on = |source: &Source, copyset: &[usize]| {
         if !chunks.is_frozen(source.index) {
             return log_holders(source, &writable, copyset, &sites);
         }
-        let (chosen, copies) = (frozen_holders(source), copyset.len());
-        let spread = |set: &[usize]| Spread::of(set.iter().map(|&site| sites[site]), copies);
-        spread(&chosen).covers(&spread(copyset)).then(|| peers(&chosen))
+        let (chosen, copies) = (&frozen_holders[&source.snapshot.file], copyset.len());
+        let found = Spread::of(chosen.iter().map(|host| host.site()), copies);
+        let planned = Spread::of(copyset.iter().map(|&site| sites[site]), copies);
+        found.covers(&planned).then(|| chosen.iter().map(|host| host.peer.clone()).collect())
     };
     let assign = |(rank, copysets): (usize, &Vec<Vec<usize>>)| Assignment {
         generation: generation.clone(),
@@ -232,6 +236,55 @@ pub(crate) fn sources_by_rank(
         by_rank[owner as usize].push(source);
     }
     by_rank
+}
+
+/// Which of the `hosts`, whose `disks` these are, are to have each file of the `frozen` chunks. That must not depend on a chunk's
+/// owner, or a file would be copied for each of its chunks.
+fn frozen_holders<'a>(
+    frozen: impl Iterator<Item = Source>,
+    hosts: &[&'a HostInventory],
+    mut disks: Disks<'_>,
+    copies: usize,
+) -> BTreeMap<FileId, Vec<&'a HostInventory>> {
+    let disk_of = BTreeMap::from_iter(hosts.iter().map(|host| &host.peer).zip(0..));
+    let mut holders = BTreeMap::new();
+    for source in frozen {
+        let (file, bytes) = (&source.snapshot.file, source.snapshot.file.bytes);
+        if holders.contains_key(file) {
+            continue;
+        }
+        let having = BTreeSet::from_iter(source.holders().filter_map(|peer| disk_of.get(peer).copied()));
+        let mut chosen = disks.keepers(&Vec::from_iter(having.iter().copied()), copies);
+        let first = chosen.first().copied().unwrap_or(0);
+        let mut others = Vec::from_iter((first..hosts.len()).chain(0..first));
+        others.retain(|disk| disks.all[*disk].is_open && !chosen.contains(disk));
+        others.sort_by_key(|&disk| disks.all[disk].room_bytes < bytes);
+        chosen.extend(disks.targets(&chosen, &others, copies));
+        if let Some((from, to)) = disks.relief(&chosen, copies, bytes) {
+            chosen.retain(|&disk| disk != from);
+            chosen.push(to);
+        }
+        having.iter().for_each(|&disk| disks.remove(disk, bytes));
+        chosen.iter().for_each(|&disk| disks.add(disk, bytes));
+        holders.insert(file.clone(), chosen.into_iter().map(|disk| hosts[disk]).collect());
+    }
+    holders
+}
+
+/// The hosts on which a generation goes on with each file that it has not written.
+pub(super) fn log_holders_by_file(assignments: &[Assignment]) -> BTreeMap<FileId, BTreeSet<HostId>> {
+    let mut by_file = BTreeMap::<FileId, BTreeSet<HostId>>::new();
+    for Assignment { sources, log_holders, .. } in assignments {
+        for (source, holders) in sources.iter().filter_map(|it| Some((it, log_holders.get(&it.index)?))) {
+            for extent in source.extents() {
+                by_file
+                    .entry(extent.file.clone())
+                    .or_default()
+                    .extend(holders.iter().map(|it| it.id.clone()));
+            }
+        }
+    }
+    by_file
 }
 
 /// The hosts on which a chunk's log can go on. They have all of it, and keep it as safe as a `copyset` of its owner would.

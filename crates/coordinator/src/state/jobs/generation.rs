@@ -13,9 +13,11 @@ use trimtab_protocol as protocol;
 use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Report, Role};
 
 use crate::state::health::{is_too_slow_to_hold, links};
-use crate::state::jobs::assign::{Restored, host_shapes};
+use crate::state::jobs::assign::{Restored, host_shapes, log_holders_by_file};
 use crate::state::jobs::ranks::in_rank_order;
-use crate::state::jobs::suitability::{could_add_a_domain, must_add_a_domain, spare_holders, too_few_racks};
+use crate::state::jobs::suitability::{
+    could_add_a_domain, full_holders, must_add_a_domain, spare_holders, too_few_racks,
+};
 use crate::state::jobs::wind_down::WindDown;
 use crate::state::register::Change;
 use crate::state::{Duty, JobEntry, Order, State, Task};
@@ -83,6 +85,8 @@ pub(crate) struct Plan {
     pub grant: Vec<HostId>,
     /// The members by rank, and then the spares that may keep copies, each with the number of its session.
     pub hosts: Vec<(HostId, u64)>,
+    /// The same for hosts that have no room for the job. They only keep the frozen weights that they have.
+    pub full_hosts: Vec<(HostId, u64)>,
     /// By rank.
     pub trainers: Vec<(HostInfo, Option<LastRank>)>,
     pub confirm_step: Option<u64>,
@@ -148,10 +152,12 @@ impl Plan {
         let trainers = trainers(state, &id.job, &members);
         let with_session = |id: &HostId| Some((id.clone(), state.session(id)?.number));
         let hosts = hosts.iter().filter_map(|host| with_session(&host.peer.id)).collect();
+        let full_hosts = full_holders(state, &id.job, now).filter_map(with_session).collect();
         Ok(Self {
             id,
             grant,
             hosts,
+            full_hosts,
             trainers,
             confirm_step,
             prepared,
@@ -221,6 +227,7 @@ impl State {
             id,
             grant,
             hosts,
+            full_hosts,
             trainers,
             confirm_step,
             prepared,
@@ -229,7 +236,7 @@ impl State {
             saved_at,
         } = plan;
         let members = Vec::from_iter(trainers.into_iter().map(|(info, _)| info.peer.id));
-        let planned_sessions = BTreeMap::from_iter(hosts);
+        let planned_sessions = BTreeMap::from_iter(hosts.into_iter().chain(full_hosts));
         assignments.iter_mut().for_each(|assignment| assignment.role.confirm_step = confirm_step);
         self.add_findings(&id.job, &members, &mut assignments);
         let involved = assignments.iter().flat_map(Assignment::holders);
@@ -268,6 +275,7 @@ impl State {
         let manifest_holders = copyset.iter().map(|peer| peer.id.clone()).collect();
         let roster = Roster { id, mesh_id: *mesh_id, members, sessions, manifest_holders };
         let generation = Generation { saved_at, ..self.watch_generation(roster, is_self_test) };
+        self.job(&generation.id.job).live.log_holders = log_holders_by_file(&assignments);
         let chunks = assignments[0].placement.chunks_by_owner();
         for ((member, assignment), owned_chunks) in generation.members.iter().zip(assignments).zip(chunks) {
             let last_rank =
@@ -321,6 +329,7 @@ impl State {
         }
         let live = &mut self.job(&id.job).live;
         (live.involved, live.awaits_first_step) = (Vec::new(), false);
+        live.log_holders.clear();
         live.health.end_generation();
         if std::mem::take(&mut live.wind_down).is_due() {
             self.order([Order::Announce, Order::Repair]);

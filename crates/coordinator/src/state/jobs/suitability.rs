@@ -108,6 +108,20 @@ pub(crate) fn spare_holders(state: &State, job: &JobId, now: Instant) -> Vec<Off
     spares
 }
 
+/// The trusted hosts outside the job's grant that could keep its copies if they had the room.
+pub(super) fn full_holders<'a>(
+    state: &'a State,
+    job: &JobId,
+    now: Instant,
+) -> impl Iterator<Item = &'a HostId> + use<'a> {
+    let live = &state.jobs[job].live;
+    live.full_disks.reasons().map(|(id, _)| id).filter(move |id| {
+        may_hold_copies(state, id)
+            && state.hosts[*id].backoff.active(now).is_none()
+            && !live.grant.contains(id)
+    })
+}
+
 /// Why the job must not save a step now, if the hosts that it has and the spares, with or without room, are in too few racks.
 pub(crate) fn lack_of_racks(state: &State, job: &JobId) -> Option<String> {
     let JobEntry { record, live } = &state.jobs[job];

@@ -1,15 +1,16 @@
 //! Chooses who sends each missing copy, and who gets it. No I/O.
 //!
 //! Invariants:
-//! - [`repair_targets`] alone says which hosts would make a file safe. This only decides between those that would.
+//! - [`Disks::targets`] alone says which hosts would make a file safe, and of which kind. This only decides between those.
 //! - The bytes are spread evenly over senders and over receivers. A small loss is not spread, so that few sets of hosts share files.
 //! - The files that hold a chunk's snapshot and its gradients go to the same hosts, which can then continue its log.
 
 use std::collections::BTreeMap;
 
-use trimtab_checkpoint::saved::{Shard, repair_targets};
+use trimtab_checkpoint::saved::Shard;
 
 use crate::inventory::Inventory;
+use crate::state::repair::disks::Disks;
 
 /// A receiver gets this much before the next one gets any. It passes a link in a fraction of a second.
 const BYTES_PER_TURN: u64 = 32 << 20;
@@ -27,14 +28,14 @@ pub(crate) struct Router<'a> {
     inventory: &'a Inventory,
     sent_bytes: Vec<u64>,
     received_bytes: Vec<u64>,
-    room_bytes: Vec<u64>,
+    disks: Disks<'a>,
 }
 
 impl<'a> Router<'a> {
     pub fn new(inventory: &'a Inventory) -> Self {
         let hosts = inventory.hosts.len();
-        let room_bytes = (0..hosts).map(|host| inventory.room_bytes(host)).collect();
-        Self { inventory, sent_bytes: vec![0; hosts], received_bytes: vec![0; hosts], room_bytes }
+        let disks = Disks::of((0..hosts).map(|host| inventory.disk(host)));
+        Self { inventory, sent_bytes: vec![0; hosts], received_bytes: vec![0; hosts], disks }
     }
 
     /// Routes so many `bytes` that the hosts `intact` have. Targets with a lower `preference` come first, whatever their load.
@@ -46,23 +47,20 @@ impl<'a> Router<'a> {
         preference: &dyn Fn(usize) -> u8,
     ) -> Route {
         let hosts = &self.inventory.hosts;
-        let mut order = Vec::from_iter(intact.iter().copied().filter(|&host| !hosts[host].draining));
-        let (holders, first) = (Vec::from_iter(0..order.len()), order.first().copied().unwrap_or(0));
-        order.extend((first..hosts.len()).chain(0..first).filter(|&host| {
-            !intact.contains(&host)
-                && !hosts[host].draining
-                && !hosts[host].in_backoff
-                && !hosts[host].has_notice
-                && self.received_bytes[host] + bytes <= self.room_bytes[host]
+        let holders = Vec::from_iter(intact.iter().copied().filter(|&host| !hosts[host].draining));
+        let first = holders.first().copied().unwrap_or(0);
+        let mut candidates = Vec::from_iter((first..hosts.len()).chain(0..first).filter(|host| {
+            let disk = &self.disks.all[*host];
+            !intact.contains(host) && disk.is_open && bytes <= disk.room_bytes
         }));
-        order[holders.len()..]
-            .sort_by_cached_key(|&host| (preference(host), self.received_bytes[host] / BYTES_PER_TURN));
-        let sites = Vec::from_iter(order.iter().map(|&host| hosts[host].site()));
-        let targets = repair_targets(&sites, &holders, |_| true, copies);
-        let targets = Vec::from_iter(targets.into_iter().map(|place| order[place]));
+        candidates.sort_by_cached_key(|&host| (preference(host), self.received_bytes[host] / BYTES_PER_TURN));
+        let targets = self.disks.targets(&holders, &candidates, copies);
         let source =
             intact.iter().copied().min_by_key(|&host| (hosts[host].in_backoff, self.sent_bytes[host]));
-        targets.iter().for_each(|&host| self.received_bytes[host] += bytes);
+        for &host in &targets {
+            self.received_bytes[host] += bytes;
+            self.disks.add(host, bytes);
+        }
         source.iter().for_each(|&host| self.sent_bytes[host] += bytes * targets.len() as u64);
         Route { source, targets }
     }

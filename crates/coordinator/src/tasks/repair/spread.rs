@@ -1,11 +1,11 @@
-//! Moves closed history files to emptier disks, and removes the surplus copies of all lasting files, as
-//! [`crate::repair::spread_plan`] decides.
+//! Moves closed history to emptier disks and spare copies off crowded stable ones, and removes the surplus copies of all
+//! lasting files, as [`crate::repair::spread_plan`] decides.
 //!
 //! Invariants:
 //! - A copy is removed only after `save.copies` other hosts have each reread theirs.
 //! - No removal is sent while somebody reads the job, or while the lease has lapsed. One that a deposed leader had sent
 //!   already can leave a file one copy short, until the next pass.
-//! - A generation counts on the holders of the files that it began with, so their surplus goes only while the job has none.
+//! - A generation counts on some holders of the files that it began with. Those keep their copies while it runs.
 //! - The names that forks give to one content move together, and stay links.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,20 +13,23 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
+use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::history;
 
 use crate::inventory::Inventory;
 use crate::state::JobEntry;
+use crate::state::repair::disks::{Disk, Disks};
 use crate::state::repair::queue::Urgency;
 use crate::tasks::repair::job::JobRepair;
 use crate::tasks::repair::needs::Wanted;
-use crate::tasks::repair::spread_plan::{Content, Move, Site, plan};
+use crate::tasks::repair::spread_plan::{Content, Move, plan};
 use crate::tasks::term::Term;
 
 /// Training needs the links too, and the next pass should come soon.
 const BYTES_PER_PASS: u64 = 128 << 20;
+/// So many more for each crowded disk, since a job may be waiting for its room.
 const MOVES_AT_ONCE: usize = 4;
 /// No move is begun after this long, since only the next pass sees a new loss or unblocks a job.
 const MOVING_TIME: Duration = Duration::from_secs(3);
@@ -40,10 +43,12 @@ pub(super) struct Spread {
     /// Those of the names that the job's next generation would read or continue.
     needed_to_resume: BTreeSet<FileId>,
     moves: Vec<Move>,
+    crowded_disks: usize,
 }
 
-fn is_at_rest(JobEntry { live, .. }: &JobEntry) -> bool {
-    !live.driven && live.is_witnessed()
+/// Whether a job that needs `file` to resume may count on the copy that `host` has. It does on all unless the leader knows better.
+fn counts_on(JobEntry { live, .. }: &JobEntry, file: &FileId, host: &HostId) -> bool {
+    !live.is_witnessed() || live.driven && live.log_holders.get(file).is_none_or(|it| it.contains(host))
 }
 
 impl Spread {
@@ -56,12 +61,11 @@ impl Spread {
         }
         // Their disks stay the emptiest, and moves there would take the time of every pass.
         let failed = inventory.failed_targets();
-        let mut sites = Vec::from_iter(inventory.hosts.iter().enumerate().map(|(index, host)| Site {
-            place: host.site(),
-            is_open: !host.draining && !host.in_backoff && !failed.contains(&host.peer.id),
-            history_bytes: 0,
-            room_bytes: inventory.room_bytes(index),
+        let mut disks = Disks::of(inventory.hosts.iter().enumerate().map(|(index, host)| {
+            let disk = inventory.disk(index);
+            Disk { is_open: disk.is_open && !failed.contains(&host.peer.id), ..disk }
         }));
+        let mut history_bytes = vec![0; disks.all.len()];
         let mut by_content = BTreeMap::new();
         for JobRepair { files, needs, .. } in jobs {
             let Some(manifest) = files.newest() else { continue };
@@ -74,33 +78,42 @@ impl Spread {
             };
             let lasting = needs.wanted.iter().filter(|it| !is_passing(it)).map(|it| it.file);
             // A new leader asks the first holders for the newest manifest, and the submission is small.
-            let may_be_surplus = |file: &&FileId| {
+            let may_go = |file: &&FileId| {
+                let is_misplaced = |holders: &[usize]| {
+                    holders.len() > copies || disks.has_a_spare_copy_on_a_crowded_disk(holders, copies)
+                };
                 !closed.contains(file)
                     && file.kind != Kind::Submission
                     && (file.kind != Kind::Manifest || file.step < manifest.step)
-                    && inventory.lasting_holders(file).len() > copies
+                    && is_misplaced(&inventory.lasting_holders(file))
             };
-            let mut surplus = BTreeSet::from_iter(lasting.chain(files.whole_forms()).filter(may_be_surplus));
-            if !surplus.is_empty() {
+            let misplaced = BTreeSet::from_iter(lasting.chain(files.whole_forms()).filter(may_go));
+            if !misplaced.is_empty() {
                 let newest =
                     manifest.files().chain(files.whole_forms().filter(|it| it.step == manifest.step));
-                let newest = BTreeSet::from_iter(newest.filter(|file| surplus.contains(file)));
-                if !is_at_rest(&term.state().jobs[&files.id]) {
-                    surplus.retain(|file| !newest.contains(file));
-                }
-                spread.needed_to_resume.extend(newest.into_iter().cloned());
+                spread.needed_to_resume.extend(newest.filter(|file| misplaced.contains(file)).cloned());
             }
-            for file in manifest.closed_history_files().chain(surplus) {
+            // The last are planned first. Old files are the best to move, since no log goes on from them and they last longest.
+            for file in manifest.closed_history_files().chain(misplaced.into_iter().rev()) {
                 let (holders, is_closed_history) = (inventory.lasting_holders(file), closed.contains(file));
                 let key = (*file.hash().as_bytes(), holders.clone(), is_closed_history);
                 let index = *by_content.entry(key).or_insert_with(|| {
-                    let history_bytes = if is_closed_history { file.bytes } else { 0 };
-                    holders.iter().for_each(|&host| sites[host].history_bytes += history_bytes);
-                    spread.contents.push(Content { bytes: file.bytes, holders, copies, is_closed_history });
+                    let (bytes, counted_on) = (file.bytes, Vec::new());
+                    holders
+                        .iter()
+                        .filter(|_| is_closed_history)
+                        .for_each(|&host| history_bytes[host] += bytes);
+                    spread.contents.push(Content { bytes, holders, counted_on, copies, is_closed_history });
                     spread.names.push(Vec::new());
                     spread.names.len() - 1
                 });
-                spread.contents[index].copies = spread.contents[index].copies.max(copies);
+                let content = &mut spread.contents[index];
+                content.copies = content.copies.max(copies);
+                if spread.needed_to_resume.contains(file) {
+                    let entry = &term.state().jobs[&files.id];
+                    let is_counted = |host: &&usize| counts_on(entry, file, &inventory.hosts[**host].peer.id);
+                    content.counted_on.extend(content.holders.iter().filter(is_counted));
+                }
                 spread.names[index].push(file.clone());
             }
             // The unsealed records grow and shrink. Counted as they are, they would push files away and draw them back.
@@ -111,11 +124,12 @@ impl Spread {
             for host in
                 manifest.records.last().map(|last| inventory.lasting_holders(&last.file)).unwrap_or_default()
             {
-                sites[host].history_bytes += peak_bytes;
-                sites[host].room_bytes = sites[host].room_bytes.saturating_sub(peak_bytes - bytes);
+                history_bytes[host] += peak_bytes;
+                disks.add(host, peak_bytes - bytes);
             }
         }
-        spread.moves = plan(sites, &spread.contents, BYTES_PER_PASS);
+        spread.crowded_disks = (0..disks.all.len()).filter(|&disk| disks.is_crowded(disk)).count();
+        spread.moves = plan(disks, history_bytes, &spread.contents, BYTES_PER_PASS);
         spread
     }
 
@@ -125,7 +139,8 @@ impl Spread {
         let carry_out =
             async |planned| Instant::now() < deadline && self.move_copy(term, inventory, planned).await;
         let moves = Vec::from_iter(self.moves.iter().map(carry_out));
-        stream::iter(moves).buffer_unordered(MOVES_AT_ONCE).collect::<Vec<bool>>().await.contains(&true)
+        let at_once = MOVES_AT_ONCE * (1 + self.crowded_disks);
+        stream::iter(moves).buffer_unordered(at_once).collect::<Vec<bool>>().await.contains(&true)
     }
 
     async fn move_copy(
@@ -139,7 +154,8 @@ impl Spread {
             let is_read = |name: &FileId| {
                 let entry = &term.state().jobs[&name.job];
                 entry.pinned_steps().next().is_some()
-                    || self.needed_to_resume.contains(name) && !is_at_rest(entry)
+                    || self.needed_to_resume.contains(name)
+                        && counts_on(entry, name, &inventory.hosts[from].peer.id)
             };
             names.iter().any(is_read)
         };

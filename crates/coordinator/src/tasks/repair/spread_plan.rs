@@ -1,4 +1,6 @@
-//! Decides which copies of closed history files move to which disks, and which surplus copies of any file go. No I/O.
+//! Decides which copies move to which disks, and which surplus copies go. No I/O.
+//!
+//! Closed history moves to level the disks' loads. Other files only leave crowded stable disks, as [`Disks`] decides.
 //!
 //! A disk's *load* is its history over the room that it has left. So equal disks end with equal shares, a large disk takes
 //! more, and a disk that runs out of room gives its history away for as long as any other has some.
@@ -6,33 +8,28 @@
 //! Invariants:
 //! - A move never leaves a file with fewer copies than it should have, or in fewer failure domains or on fewer stable hosts than it needs.
 //! - At most one copy of a file moves in one plan, so a reader with a list of its holders still finds the others.
-//! - Each move lowers the higher of two loads, so moving ends.
+//! - Each move of history lowers the higher of two loads, so moving ends.
 
 use std::collections::BTreeMap;
 
-use trimtab_checkpoint::saved::{self, Spread, copysets};
+use trimtab_checkpoint::saved::copysets;
+
+use crate::state::repair::disks::{Disk, Disks};
 
 /// A move must leave its target's load this far below the source's, or the shards that come and go would push history about.
 const LOAD_RATIO_MIN: f64 = 1.1;
-
-/// A host's disk.
-#[derive(Clone, Debug)]
-pub(crate) struct Site<'a> {
-    pub place: saved::Site<'a>,
-    /// Whether it may be given a copy.
-    pub is_open: bool,
-    pub history_bytes: u64,
-    /// What it has free beyond its reserve.
-    pub room_bytes: u64,
-}
+/// More than one pass has time for.
+const MOVES_MAX: usize = 4096;
 
 /// The content of a file, which forks may share.
 pub(crate) struct Content {
     pub bytes: u64,
-    /// The sites with an intact copy.
+    /// The disks with an intact copy.
     pub holders: Vec<usize>,
+    /// Those of them on which a running generation counts.
+    pub counted_on: Vec<usize>,
     pub copies: usize,
-    /// Only closed history counts toward a disk's load, and moves.
+    /// Only closed history counts toward a disk's load, and moves for that.
     pub is_closed_history: bool,
 }
 
@@ -44,76 +41,84 @@ pub(crate) struct Move {
     pub to: Option<usize>,
 }
 
-impl Site<'_> {
-    fn load_with(&self, bytes: u64) -> f64 {
-        match self.room_bytes.saturating_sub(bytes) {
-            0 => f64::INFINITY,
-            room_bytes => (self.history_bytes + bytes) as f64 / room_bytes as f64,
-        }
+/// The load of a disk with so much history, once it has so many `bytes` more.
+fn load(disk: &Disk<'_>, history_bytes: u64, bytes: u64) -> f64 {
+    match disk.room_bytes.saturating_sub(bytes) {
+        0 => f64::INFINITY,
+        room_bytes => (history_bytes + bytes) as f64 / room_bytes as f64,
     }
 }
 
-/// Moves that copy little more than `bytes_max` in all.
-pub(crate) fn plan(mut sites: Vec<Site<'_>>, contents: &[Content], bytes_max: u64) -> Vec<Move> {
-    let places = Vec::from_iter(sites.iter().map(|site| site.place));
+/// Moves that copy little more than `bytes_max` in all, beside those that make room on crowded disks. Each disk has so many
+/// `history_bytes`.
+pub(crate) fn plan(
+    mut disks: Disks<'_>,
+    mut history_bytes: Vec<u64>,
+    contents: &[Content],
+    bytes_max: u64,
+) -> Vec<Move> {
+    let sites = Vec::from_iter(disks.all.iter().map(|disk| disk.site));
     let (mut moves, mut moved_bytes, mut partners) = (Vec::new(), 0, BTreeMap::new());
-    let emptiest = |sites: &[Site<'_>]| {
-        sites.iter().filter(|site| site.is_open).map(|site| site.load_with(0)).fold(f64::INFINITY, f64::min)
+    let emptiest = |disks: &Disks<'_>, history_bytes: &[u64]| {
+        let open = disks.all.iter().zip(history_bytes).filter(|(disk, _)| disk.is_open);
+        open.map(|(disk, &history_bytes)| load(disk, history_bytes, 0)).fold(f64::INFINITY, f64::min)
     };
-    let mut load_min = emptiest(&sites);
-    for (content, Content { bytes, holders, copies, is_closed_history }) in contents.iter().enumerate().rev()
+    let mut load_min = emptiest(&disks, &history_bytes);
+    for (content, Content { bytes, holders, counted_on, copies, is_closed_history }) in
+        contents.iter().enumerate().rev()
     {
-        let spread_of = |holders: &mut dyn Iterator<Item = &usize>| {
-            Spread::of(holders.map(|&site| places[site]), *copies)
-        };
-        let stays_apart = |from: usize, to: Option<usize>| {
-            spread_of(&mut holders.iter().filter(|&&site| site != from).chain(&to))
-                .covers(&spread_of(&mut holders.iter()))
-        };
-        let by_load =
-            |one: &usize, other: &usize| sites[*one].load_with(0).total_cmp(&sites[*other].load_with(0));
+        let makes_room = !is_closed_history && holders.iter().any(|&disk| disks.is_crowded(disk));
+        if moved_bytes >= bytes_max && !makes_room {
+            continue;
+        }
+        let load_with = |disk: usize, bytes: u64| load(&disks.all[disk], history_bytes[disk], bytes);
+        let stays_apart = |from: usize, to: Option<usize>| disks.stays_as_safe(holders, *copies, from, to);
+        let by_load = |one: &usize, other: &usize| load_with(*one, 0).total_cmp(&load_with(*other, 0));
         let found = if holders.len() > *copies {
-            let surplus = holders.iter().copied().filter(|&from| stays_apart(from, None));
-            let fullest = match is_closed_history {
-                true => surplus.max_by(by_load),
-                false => surplus.min_by_key(|&from| (sites[from].is_open, sites[from].room_bytes)),
+            let surplus = holders
+                .iter()
+                .copied()
+                .filter(|&from| !counted_on.contains(&from) && stays_apart(from, None));
+            let need_to_go = |&from: &usize| {
+                (disks.all[from].is_open, !disks.is_crowded(from), disks.all[from].room_bytes)
             };
+            let fullest =
+                if *is_closed_history { surplus.max_by(by_load) } else { surplus.min_by_key(need_to_go) };
             fullest.map(|from| (from, None))
         } else if !is_closed_history {
-            None
+            let may_move = holders.len() == *copies && counted_on.is_empty();
+            disks.relief(holders, *copies, *bytes).filter(|_| may_move).map(|(from, to)| (from, Some(to)))
         } else {
             let mut sources = holders.clone();
-            sources.retain(|&from| {
-                holders.len() == *copies && load_min * LOAD_RATIO_MIN < sites[from].load_with(0)
-            });
+            sources
+                .retain(|&from| holders.len() == *copies && load_min * LOAD_RATIO_MIN < load_with(from, 0));
             sources.sort_by(|one, other| by_load(other, one));
             sources.into_iter().find_map(|from| {
                 let suits = |to: &usize| {
-                    sites[*to].is_open
+                    disks.all[*to].is_open
                         && !holders.contains(to)
-                        && sites[*to].load_with(*bytes) * LOAD_RATIO_MIN < sites[from].load_with(0)
+                        && load_with(*to, *bytes) * LOAD_RATIO_MIN < load_with(from, 0)
                         && stays_apart(from, Some(*to))
                 };
                 let emptiest = (0..sites.len()).filter(suits).min_by(by_load)?;
                 // The fewer sets of hosts share files, the fewer double failures lose one.
-                let sets =
-                    partners.entry(*copies).or_insert_with(|| copysets(&places, places.len(), *copies));
+                let sets = partners.entry(*copies).or_insert_with(|| copysets(&sites, sites.len(), *copies));
                 let mut partners = holders.iter().filter(|&&site| site != from).flat_map(|&site| &sets[site]);
                 Some((from, Some(partners.find(|to| suits(to)).copied().unwrap_or(emptiest))))
             })
         };
         let Some((from, to)) = found else { continue };
-        if *is_closed_history {
-            sites[from].history_bytes = sites[from].history_bytes.saturating_sub(*bytes);
-        }
-        sites[from].room_bytes = sites[from].room_bytes.saturating_add(*bytes);
+        let moved_history_bytes = if *is_closed_history { *bytes } else { 0 };
+        history_bytes[from] = history_bytes[from].saturating_sub(moved_history_bytes);
+        disks.remove(from, *bytes);
         if let Some(to) = to {
-            sites[to].history_bytes += bytes;
-            sites[to].room_bytes -= bytes;
+            history_bytes[to] += moved_history_bytes;
+            disks.add(to, *bytes);
         }
         moves.push(Move { content, from, to });
-        (moved_bytes, load_min) = (moved_bytes + bytes, emptiest(&sites));
-        if moved_bytes >= bytes_max {
+        moved_bytes += if makes_room { 0 } else { *bytes };
+        load_min = emptiest(&disks, &history_bytes);
+        if moves.len() == MOVES_MAX {
             break;
         }
     }
@@ -125,6 +130,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use proptest::prelude::*;
+    use trimtab_checkpoint::saved::Site;
 
     use super::*;
 
@@ -136,14 +142,14 @@ mod tests {
             let held =
                 |site| contents.iter().filter(|it| it.holders.contains(&site)).map(|it| it.bytes).sum();
             let held = Vec::from_iter((0..domains.len()).map(held));
-            let site = |((domain, &capacity), &history_bytes): ((_, &u64), &u64)| Site {
-                place: saved::Site { domain: String::as_str(domain), is_spot: false },
+            let site = |((domain, &capacity), &history_bytes): ((_, &u64), &u64)| Disk {
+                site: Site { domain: String::as_str(domain), is_spot: false },
                 is_open: true,
-                history_bytes,
+                stored_bytes: history_bytes,
                 room_bytes: capacity.saturating_sub(history_bytes),
             };
-            let moves =
-                plan(domains.iter().zip(capacities).zip(&held).map(site).collect(), contents, u64::MAX);
+            let disks = Disks::of(domains.iter().zip(capacities).zip(&held).map(site));
+            let moves = plan(disks, held.clone(), contents, u64::MAX);
             if moves.is_empty() {
                 return held;
             }
@@ -160,7 +166,13 @@ mod tests {
 
     fn on(holders: &[usize], count: usize) -> Vec<Content> {
         (0..count)
-            .map(|_| Content { bytes: 7, holders: holders.to_vec(), copies: 2, is_closed_history: true })
+            .map(|_| Content {
+                bytes: 7,
+                holders: holders.to_vec(),
+                counted_on: Vec::new(),
+                copies: 2,
+                is_closed_history: true,
+            })
             .collect()
     }
 
@@ -186,7 +198,7 @@ mod tests {
         ) {
             let (domains, capacities): (Vec<_>, Vec<_>) = sites.into_iter().unzip();
             let content = |(bytes, holders): (_, BTreeSet<_>)| {
-                Content { bytes, holders: Vec::from_iter(holders), copies: 2, is_closed_history: true }
+                Content { bytes, holders: Vec::from_iter(holders), counted_on: Vec::new(), copies: 2, is_closed_history: true }
             };
             let mut contents = Vec::from_iter(files.into_iter().map(content));
             settle(&domains, &capacities, &mut contents);
