@@ -6,6 +6,7 @@ use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{File, FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
+use trimtab_coordinator::Leader;
 
 /// Runs `script` on a calm cluster whose first hosts are stable, once its job has trained on all hosts for 20 s.
 fn on_a_job(
@@ -193,4 +194,32 @@ fn second_copies_return_to_the_spot_hosts_and_leave_room_for_saves() {
             assert!(fewest_copies_on(cluster, 0..3) >= 1 && fewest_copies_on(cluster, 0..8) >= 2);
         });
     }
+}
+
+#[test]
+fn readers_that_follow_each_other_keep_only_what_their_steps_need() {
+    on_a_job([3, 3], 2, &["save.keep_every=0"], |cluster| {
+        let open = |cluster: &mut Scripted<'_>| {
+            let request = async |leader: Leader| leader.open(&"job".parse().unwrap(), None).await;
+            cluster.ask(10_000, request).unwrap()
+        };
+        let mut reader = open(cluster);
+        let first_step = saved_step(cluster);
+        for host in 3..6 {
+            replace_with_empty_hosts(cluster, &[host], 2000);
+            await_all_hosts(cluster);
+        }
+        let has_state_of = |cluster: &Scripted<'_>, step: u64| {
+            let names = (0..6).flat_map(|host| cluster.files(host).into_keys());
+            names.filter_map(|name| FileId::parse(&name)).any(|it| it.kind.is_state() && it.step <= step)
+        };
+        cluster.wait(25_000);
+        assert!(has_state_of(cluster, first_step));
+        let last_step = saved_step(cluster);
+        for _ in 0..4 {
+            cluster.wait(12_000);
+            drop(std::mem::replace(&mut reader, open(cluster)));
+        }
+        assert!(!has_state_of(cluster, last_step));
+    });
 }

@@ -195,14 +195,15 @@ impl<'a> JobRepair<'a> {
         Some(inventory.describe_missing(file, &what))
     }
 
+    /// The files that no present or future step needs. A reader of an older one still may.
     pub fn garbage<'b>(&'b self, inventory: &'b Inventory) -> impl Iterator<Item = &'b FileId> {
-        let Snapshot { record, in_use, may_be_given_up, may_be_behind, .. } = &self.files.snapshot;
+        let Snapshot { record, may_be_given_up, may_be_behind, .. } = &self.files.snapshot;
         let is_of_a_later_generation =
             |file: &FileId| file.kind != Kind::Submission && file.generation > record.saved_position().1;
         let may_be_replaced = *may_be_behind
             && record.submission.desired_state != DesiredState::Delete
             && inventory.files(&self.files.id).any(is_of_a_later_generation);
-        let keeps_all = *in_use || *may_be_given_up || may_be_replaced;
+        let keeps_all = *may_be_given_up || may_be_replaced;
         // If the disks have a step and the record none, an older submission may be that of the job which saved it.
         let is_behind = record.saved.is_none()
             && record.submission.desired_state != DesiredState::Delete
