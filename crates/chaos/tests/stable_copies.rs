@@ -223,3 +223,43 @@ fn readers_that_follow_each_other_keep_only_what_their_steps_need() {
         assert!(!has_state_of(cluster, last_step));
     });
 }
+
+/// Gives a notice to a stable host whose partner has come back empty or with rotten shards, and destroys its disk once it exits.
+fn assert_hands_over_the_only_good_copies(trouble: impl FnOnce(&mut Scripted<'_>, Node, Node)) {
+    on_a_job([4, 0], 2, &["save.keep_every=0", "model.expert_width=64"], |cluster| {
+        assert!(cluster.order(Order::Pause, 25_000));
+        cluster.wait(30_000);
+        let shard = saved_manifest(cluster).shard_files().next().unwrap().to_string();
+        let holders = Vec::from_iter((0..4).filter(|&host| cluster.files(host).contains_key(&shard)));
+        let (leaver, partner) = (holders[0], holders[1]);
+        assert!(cluster.set_ailing(leaver, Ailment::NarrowLink { kbit_per_s: 2000 }, true));
+        cluster.recorder().excuse(cluster.files(partner).into_keys());
+        trouble(cluster, leaver, partner);
+        assert!(cluster.give_notice(leaver, 25_000));
+        cluster.poll_until("it exits", 1, |it| it.has_exited(leaver));
+        cluster.replace_files(leaver, Files::new());
+        let is_good_on = |file: &FileId, host| {
+            cluster.files(host).remove(&file.to_string()).and_then(|it| File::checked(file, it)).is_some()
+        };
+        for file in saved_manifest(cluster).shard_files() {
+            assert!((0..4).any(|host| is_good_on(file, host)), "{file} is lost");
+        }
+    });
+}
+
+#[test]
+fn a_host_whose_disk_cannot_sync_leaves_with_no_last_copy() {
+    assert_hands_over_the_only_good_copies(|cluster, leaver, partner| {
+        cluster.fail_syncs(leaver);
+        cluster.replace_files(partner, Files::new());
+    });
+}
+
+#[test]
+fn a_copy_that_is_known_to_be_damaged_lets_no_host_leave() {
+    assert_hands_over_the_only_good_copies(|cluster, _, partner| {
+        let mut files = cluster.files(partner);
+        files.iter_mut().filter(|(name, _)| name.ends_with(".shard")).for_each(|(_, it)| it.truncate(1));
+        cluster.replace_files(partner, files);
+    });
+}

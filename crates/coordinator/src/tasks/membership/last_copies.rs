@@ -24,7 +24,7 @@ pub(super) enum Risk {
     LeftOnSpotHosts,
     /// It has been handed over once, and should have so many copies.
     ShortOf(usize),
-    /// It lacks a copy that the repairer is making, since that counts none on a spot host with a notice.
+    /// It lacks a copy that the repairer is making, since that counts none on a spot host with a notice, or on a disk that cannot sync.
     AwaitsRepair,
 }
 
@@ -109,13 +109,18 @@ pub(super) fn at_risk(
     let is_spot = |host: &usize| inventory.hosts[*host].is_spot;
     let files = inventory.jobs.values().flatten().chain(&inventory.logs);
     let judged = files.filter_map(|(file, holders)| {
-        let mut leavers = Vec::from_iter(holders.intact.iter().copied().filter(|&host| has_notice[host]));
+        // A disk that cannot sync has no copy, and yet may be the only one with the content.
+        let is_only_unsynced = holders.intact.is_empty() && holders.has_unsynced;
+        let having = if is_only_unsynced { &holders.damaged } else { &holders.intact };
+        let mut leavers = Vec::from_iter(having.iter().copied().filter(|&host| has_notice[host]));
         if receivers.is_empty() || leavers.is_empty() || !may_be_saved(state, file) {
             return None;
         }
         let staying = inventory.lasting_holders(file);
         let copies = state.jobs.get(&file.job).map_or(1, |it| it.record.submission.job.spec.save.copies);
-        let risk = if staying.is_empty() {
+        let risk = if is_only_unsynced {
+            Risk::AwaitsRepair
+        } else if staying.is_empty() {
             Risk::Lost
         } else if has_stable_receiver && staying.iter().all(is_spot) && !leavers.iter().all(is_spot) {
             leavers.retain(|host| !is_spot(host));
