@@ -278,7 +278,7 @@ def test_a_job_is_submitted_again_once_its_folder_is_gone(cluster, root, keys, c
 
 
 def test_a_job_warns_of_records_that_an_earlier_release_took_for_text(cluster, root, keys):
-    (root / "records.txt").write_text('{"text": "some words"}\n' * 2000)
+    (root / "records.txt").write_text('{"body": "some words"}\n' * 2000)
     trimtab.prepare(data := root / "earlier", {"records": root / "records.txt"}, vocab=256)
     manifest = json.loads((data / "dataset.json").read_text())
     del manifest["named_tokens"]

@@ -28,6 +28,7 @@ def prepare(
     vocab: int | None = None,
     tokenizer: Path | None = None,
     field: str | None = None,
+    split: str | None = None,
     separator: str | None = None,
     chat_template: Path | None = None,
     from_: Path | None = None,
@@ -40,7 +41,7 @@ def prepare(
     flags = options(
         vocab=vocab, tokenizer=tokenizer, field=field, separator=separator, chat_template=chat_template
     )
-    flags += options(**{"from": from_})
+    flags += options(split=split, **{"from": from_})
     return cast(DataSummary, run("data", "prepare", out, *named, *flags)[0])
 
 

@@ -38,6 +38,7 @@ impl Folder {
             sources: vec![(name.into(), source)],
             vocabulary,
             field: None,
+            split: None,
             separator: None,
             chat_template,
         }
@@ -199,7 +200,7 @@ fn the_traces_of_mistakes_are_found_only_in_what_an_earlier_release_prepared() {
             ))
         };
         assert_eq!(of_text("Some {\"words\"} of a model: "), None);
-        assert!(of_text("[\n  {\n    \"text\": \"words\"}]").unwrap().contains("JSON"));
+        assert!(of_text("[\n  {\n    \"body\": \"words\"}]").unwrap().contains("JSON"));
         assert!(of_text("version https://git-lfs.github.com/spec/v1\n").unwrap().contains("Git LFS"));
         let of_question = |question: &str| {
             let record = json!({"messages": [{"role": "user", "content": question}, {"role": "assistant", "content": "!"}]});

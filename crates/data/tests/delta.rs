@@ -63,7 +63,8 @@ impl Source {
     fn letters_of(&self, place: &str) -> Result<String, String> {
         let (sources, out) = (vec![("a".into(), self.0.path().join(place))], tempfile::tempdir().unwrap());
         let vocabulary = Vocabulary::Size(256);
-        let recipe = Recipe { sources, vocabulary, field: None, separator: None, chat_template: None };
+        let recipe =
+            Recipe { sources, vocabulary, field: None, split: None, separator: None, chat_template: None };
         prepare(out.path(), &recipe, &|_| ()).map_err(|error| error.to_string())?;
         Ok(fs::read_to_string(out.path().join("a.tokens")).unwrap().lines().map(|it| &it[..1]).collect())
     }

@@ -54,6 +54,14 @@ fn megatron_index(tokens: usize) -> Vec<u8> {
 
 /// The tokens of a folder with these files, as text, and the names of those that were skipped; or the refusal.
 fn prepared(files: Files, field: Option<&str>) -> Result<(String, Vec<String>), String> {
+    prepared_split(files, field, None)
+}
+
+fn prepared_split(
+    files: Files,
+    field: Option<&str>,
+    split: Option<&str>,
+) -> Result<(String, Vec<String>), String> {
     let (source, out, skipped) =
         (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Mutex::new(Vec::new()));
     for (name, bytes) in files {
@@ -64,6 +72,7 @@ fn prepared(files: Files, field: Option<&str>) -> Result<(String, Vec<String>), 
         sources: vec![("a".into(), source.path().into())],
         vocabulary: Vocabulary::Size(256),
         field: field.map(str::to_owned),
+        split: split.map(str::to_owned),
         separator: None,
         chat_template: None,
     };
@@ -410,4 +419,77 @@ fn many_tables_of_one_row_are_refused() {
 fn many_small_tables_with_named_rows_and_no_text_column_are_refused() {
     let table = json!({"title": {"a": "A", "b": "B"}, "body": {"a": text(), "b": text()}});
     assert!(five_files_of(&table).is_err(), "the tables were read as text");
+}
+
+#[test]
+fn only_the_split_that_is_asked_for_is_read() {
+    for layout in [
+        "data/SPLIT-00000-of-00001.jsonl",
+        "c4-SPLIT.00000.jsonl",
+        "SPLIT/0.jsonl",
+        "wiki.SPLIT.raw",
+        "SPLIT.npy",
+    ] {
+        let names = ["train", "val", "test"].map(|split| layout.replace("SPLIT", split));
+        let [train, validation, test] = ["a", "b", "c"].map(|it| it.repeat(50) + "\n");
+        let contents = [&train, &validation, &test].map(|text| match layout.rsplit('.').next() {
+            Some("jsonl") => json!({"text": text}).to_string().into_bytes(),
+            Some("npy") => npy(text.as_bytes()),
+            _ => text.clone().into_bytes(),
+        });
+        let files =
+            Vec::from_iter(names.iter().zip(&contents).map(|(name, bytes)| (name.as_str(), &bytes[..])));
+        let read =
+            |files, split| prepared_split(files, None, split).map(|(text, skipped)| (text, skipped.len()));
+        assert_eq!(read(&files, None), Ok((train.clone(), 2)), "{layout}");
+        assert_eq!(read(&files, Some("validation")), Ok((validation.clone(), 2)));
+        assert_eq!(read(&files, Some("all")), Ok((format!("{test}{train}{validation}"), 0)));
+        assert_eq!(read(&files[2..], None), Ok((test, 0)));
+        for (files, split) in [(&files[1..], None), (&files[..], Some("other"))] {
+            assert!(read(files, split).unwrap_err().contains("use --split to choose among"));
+        }
+    }
+    let lines = lines();
+    let both =
+        ["train_gen-00000-of-00001.jsonl", "train_sft-00000-of-00001.jsonl"].map(|it| (it, lines.as_bytes()));
+    assert!(prepared(&both, None).unwrap_err().contains(r#"["train_gen", "train_sft"]"#));
+    assert_eq!(prepared_split(&both, None, Some("train_sft")).unwrap().0, text());
+    let unnamed = ["contest.jsonl", "test.jsonl"].map(|it| (it, lines.as_bytes()));
+    assert_eq!(prepared(&unnamed, None), Ok((text(), vec!["test.jsonl".into()])));
+    let code = ["main.py", "test/a.py", "train.py"].map(|it| (it, &b"print('twenty bytes')\n"[..]));
+    assert_eq!(prepared(&code, None).unwrap().1, [""; 0]);
+}
+
+#[test]
+fn the_other_columns_of_token_arrays_are_no_tokens() {
+    let (tokens, other) = (npy(text().as_bytes()), npy(&[1; 99]));
+    for (corpus, beside) in [
+        ("tokens_000.npy", "attention_mask_000.npy"),
+        ("0.npy", "position_ids.npy"),
+        ("0.npy", "token_type_ids.npy"),
+        ("shards/0.npy", "loss_mask/0.npy"),
+        ("input_ids.npy", "domain.npy"),
+    ] {
+        assert_eq!(prepared(&[(corpus, &tokens), (beside, &other)], None).unwrap().0, text(), "{beside}");
+    }
+}
+
+#[test]
+fn records_under_any_name_are_never_read_as_raw_json() {
+    let (lines, others) = (lines(), lines().replace("text", "body"));
+    for name in ["part-00000", "part-00000.txt"] {
+        assert_eq!(prepared(&[(name, lines.as_bytes())], None), Ok((text(), vec![])));
+    }
+    assert!(prepared(&[("part-00000", others.as_bytes())], None).unwrap_err().contains("use --field"));
+    let beside = |name| prepared(&[("a.jsonl", lines.as_bytes()), (name, lines.as_bytes())], None);
+    for name in ["a.jsonl.bak", "a.jsonl~"] {
+        assert_eq!(beside(name), Ok((text(), vec![name.into()])));
+    }
+    for (name, complaint) in [
+        ("b.jsonl.part", "not finished"),
+        ("datasets--a--b/blobs/07", "snapshots"),
+        ("a.jsonl.gz", "decompressed copy"),
+    ] {
+        assert!(beside(name).unwrap_err().contains(complaint), "{name}");
+    }
 }

@@ -14,7 +14,7 @@ use trimtab_data::{DataError, Dataset};
 
 fn recipe(source: &Path, vocabulary: Vocabulary) -> Recipe {
     let sources = vec![("a".to_owned(), source.to_owned())];
-    Recipe { sources, vocabulary, field: None, separator: None, chat_template: None }
+    Recipe { sources, vocabulary, field: None, split: None, separator: None, chat_template: None }
 }
 
 fn run(out: &Path, source: &Path, vocabulary: Vocabulary) -> Result<Dataset, DataError> {

@@ -29,6 +29,7 @@ fn trained(template: &str, record: &Value) -> Result<String, String> {
         sources: vec![("a".into(), source)],
         vocabulary: Vocabulary::Size(256),
         field: None,
+        split: None,
         separator: Some("$".into()),
         chat_template: Some(template_file),
     };

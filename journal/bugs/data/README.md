@@ -86,3 +86,4 @@
 | [Without an id](removed-files-of-partitions-and-other-tables.md) | The removed files of a Delta partition, and of Iceberg and Hudi tables, were trained on. |
 | [IN4 again](in4-many-small-tables.md) | Five or more small JSON tables were read as text (partly open). |
 | [OU3 to OU8](ou3-ou8-conversations-trained-wrongly.md) | Conversations lost text, got a second generation prompt, or ignored the keys of other trainers. |
+| [OU11 to OU14](ou11-ou14-files-that-are-not-the-corpus.md) | Test splits, masks, backups and raw JSON were trained on. |

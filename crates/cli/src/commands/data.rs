@@ -1,7 +1,8 @@
 //! `trimtab data`: turns text into a data set, and checks a copy of one.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
@@ -14,6 +15,7 @@ use crate::hub::HubName;
 use crate::output::Output;
 
 const SKIPPED_NAMED_MAX: usize = 5;
+const READ_NAMED_MAX: usize = 10;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -46,6 +48,9 @@ pub struct PrepareArgs {
     /// The field or column that holds the text or the messages [default: text, or else messages]
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
+    /// Which split of each source to read, such as validation, or all [default: train, or the only one]
+    #[arg(long, value_name = "NAME")]
+    split: Option<String>,
     /// What ends each file and record [default: the end-of-text token, or a newline if there is none]
     #[arg(long, value_name = "TEXT")]
     separator: Option<String>,
@@ -89,17 +94,19 @@ fn vocabulary(args: &PrepareArgs) -> Outcome<Vocabulary> {
 }
 
 fn prepare_with_bar(vocabulary: Vocabulary, args: PrepareArgs, output: Output) -> Result<Dataset, DataError> {
-    let PrepareArgs { sources, field, separator, chat_template, .. } = args;
-    let recipe = Recipe { sources, vocabulary, field, separator, chat_template };
+    let PrepareArgs { sources, field, split, separator, chat_template, .. } = args;
+    let recipe = Recipe { sources, vocabulary, field, split, separator, chat_template };
     let bar = ProgressBar::new_spinner().with_message("listing files");
     bar.enable_steady_tick(Duration::from_millis(100));
     let skipped = AtomicUsize::new(0);
+    let (found, read) = mpsc::channel();
     let data = prepare(&args.out, &recipe, &|progress| match progress {
         Progress::Skipped(path, reason) => {
             if skipped.fetch_add(1, Ordering::Relaxed) < SKIPPED_NAMED_MAX {
                 bar.suspend(|| output.note(format_args!("warning: skipping {}: {reason}", path.display())));
             }
         }
+        Progress::Found(name, files) => drop(found.send(format!("{name}: read {}", listed(files)))),
         Progress::Training => bar.set_message("training the tokenizer"),
         Progress::Tokenizing(bytes) => {
             let template = "tokenizing {wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
@@ -117,7 +124,15 @@ fn prepare_with_bar(vocabulary: Vocabulary, args: PrepareArgs, output: Output) -
     if let unnamed @ 1.. = skipped.into_inner().saturating_sub(SKIPPED_NAMED_MAX) {
         output.note(format_args!("warning: skipped {unnamed} more files"));
     }
-    data
+    data.inspect(|_| read.try_iter().for_each(|line| output.note(line)))
+}
+
+fn listed(files: &[&Path]) -> String {
+    let named = Vec::from_iter(files.iter().take(READ_NAMED_MAX).map(|it| it.display().to_string()));
+    match files.len() - named.len() {
+        0 => named.join(", "),
+        more => format!("{} and {more} more files", named.join(", ")),
+    }
 }
 
 fn describe(data: &Dataset, output: Output) -> Outcome {

@@ -9,6 +9,7 @@ mod delta;
 mod dialogue;
 mod files;
 mod jinja;
+mod leftovers;
 mod listing;
 mod one_object;
 mod other_tables;
@@ -19,6 +20,7 @@ mod sample;
 mod sniff;
 mod source;
 mod spellings;
+mod splits;
 mod table;
 mod template;
 mod text;
@@ -53,6 +55,8 @@ pub struct Recipe {
     pub vocabulary: Vocabulary,
     /// The field or column with the text or the messages. By default `text`, or else `messages`.
     pub field: Option<String>,
+    /// Which split of each source is read. By default `train`, or the only one. `all` reads every file.
+    pub split: Option<String>,
     /// Follows each document that does not already end with it. By default the tokenizer's end-of-text token, or
     /// a newline if it has none.
     pub separator: Option<String>,
@@ -91,6 +95,8 @@ pub enum Vocabulary {
 pub enum Progress<'a> {
     /// A file is left out, for this reason.
     Skipped(&'a Path, &'a str),
+    /// The source of this name consists of these files.
+    Found(&'a str, &'a [&'a Path]),
     /// A BPE is being trained.
     Training,
     /// Tokenizing begins, with this many bytes of input files ahead.
@@ -125,7 +131,10 @@ pub fn prepare(
     let needs_utf8 = recipe.needs_utf8();
     for (name, place) in &recipe.sources {
         let on_skip = |path: &Path, reason: &str| report(Progress::Skipped(path, reason));
-        sources.push((name, Source::find(place, recipe.field.as_deref(), needs_utf8, &on_skip)?));
+        let source =
+            Source::find(place, recipe.field.as_deref(), recipe.split.as_deref(), needs_utf8, &on_skip)?;
+        report(Progress::Found(name, &Vec::from_iter(source.files().iter().map(|file| &*file.path))));
+        sources.push((name, source));
     }
     let mut files = sources.iter().flat_map(|(_, source)| source.files());
     if recipe.field.is_some() && files.all(|file| file.format == Format::Text) {

@@ -5,6 +5,7 @@ use std::io::Read;
 use super::files::{Format, InputFile};
 use super::one_object::{self, Shape};
 use super::records;
+use super::source::{SIDE_SUFFIXES, is_among};
 use super::table::Rows;
 use crate::DataError;
 
@@ -50,7 +51,11 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
         "tsv" => Format::Table(b'\t'),
         "csv" => Format::Table(delimiter(first_line, field)),
         // Dumps and Spark's parts have JSON under any name.
-        _ if field.is_some() && matches!(first_line.first(), Some(b'{' | b'[')) => json,
+        _ if (field.is_some() || !is_among(&suffix, SIDE_SUFFIXES))
+            && matches!(first_line.first(), Some(b'{' | b'[')) =>
+        {
+            json
+        }
         _ => return Ok(Contents::Text),
     };
     if is_records {
@@ -68,6 +73,8 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
             Shape::Table => Contents::OtherTable(error),
         },
         "json" | "csv" | "tsv" => Contents::OtherTable(error),
+        // Its name says that it is meant as text, and it has none of the usual fields.
+        "txt" if field.is_none() => Contents::Text,
         _ if records::starts_with_json_lines(file)? => Contents::OtherTable(error),
         _ => Contents::Text,
     })

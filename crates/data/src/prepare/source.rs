@@ -13,6 +13,7 @@ use rayon::prelude::*;
 use super::files::{Format, InputFile};
 use super::records::{self, Record};
 use super::sniff::{self, Contents};
+use super::splits::Splits;
 use super::token_arrays::{TokenArray, is_megatron_index};
 use crate::DataError;
 
@@ -23,7 +24,7 @@ const SIDE_NAMES: &str = "readme license licence copying notice citation changel
     checksums md5sums sha1sums sha256sums dataset_info dataset_infos dataset_dict tokenizer tokenizer_config \
     special_tokens_map vocab merges";
 /// These lie beside records too, but a corpus of source code consists of them.
-const SIDE_SUFFIXES: &str = "metadata index idx log lock crc md5 sha1 sha256 yaml yml toml py sh";
+pub(super) const SIDE_SUFFIXES: &str = "metadata index idx log lock crc md5 sha1 sha256 yaml yml toml py sh";
 /// Binary files that hold a corpus, in formats that are not read.
 const FOREIGN_SUFFIXES: &str = "ds bin tokens npz npy pt pkl h5 arrow feather avro orc mds tfrecord tfrecords xlsx xz bz2 lz4 br zip 7z tar tgz";
 /// Any binary files are taken for the corpus if they have this many times the bytes of a slight text.
@@ -48,16 +49,20 @@ impl Source {
     pub fn find(
         place: &Path,
         field: Option<&str>,
+        split: Option<&str>,
         needs_utf8: bool,
         on_skip: &dyn Fn(&Path, &str),
     ) -> Result<Self, DataError> {
         let files = super::delta::without_outdated(super::listing::list(place, on_skip)?, on_skip)?;
-        let mut files = without_working_folders(place, files, on_skip);
+        let files = without_working_folders(place, files, on_skip);
+        let mut files = super::leftovers::without_leftovers(place, files, on_skip)?;
+        let splits = Splits { place, asked: split, on_skip };
         files.par_iter().map(refuse_lfs_pointer).find_first(Result::is_err).transpose()?;
-        let arrays = if is_tokenized(&files)? { TokenArray::take_from(&mut files)? } else { Vec::new() };
+        let arrays =
+            if is_tokenized(&files)? { TokenArray::take_from(place, &mut files)? } else { Vec::new() };
         if !arrays.is_empty() {
             files.iter().for_each(|file| on_skip(&file.path, "the source has token files"));
-            return Ok(Self::Tokens(arrays));
+            return Ok(Self::Tokens(splits.choose(arrays, |it| &it.file.path, false)?));
         }
         let (empty, mut files): (Vec<_>, Vec<_>) = files.into_iter().partition(|file| file.bytes == 0);
         if let Some(file) = empty.iter().find(|file| file.has_header()) {
@@ -71,8 +76,10 @@ impl Source {
         let mut unreadable = Vec::from_iter(binary.into_iter().map(|(file, _)| file));
         unreadable.iter().for_each(|file| on_skip(&file.path, "not text"));
 
-        let (files, mut readable) =
-            (choose(others, field.is_some(), !unreadable.is_empty(), on_skip)?, Vec::new());
+        let files = choose(others, field.is_some(), !unreadable.is_empty(), on_skip)?;
+        let of_records: u64 = files.iter().filter(|it| it.format != Format::Text).map(|it| it.bytes).sum();
+        let is_plain = of_records <= weight(files.iter().filter(|it| it.format == Format::Text));
+        let (files, mut readable) = (splits.choose(files, |it| &it.path, is_plain)?, Vec::new());
         let check = |file: &InputFile| {
             if needs_utf8 && file.format == Format::Text {
                 sniff::first_byte_not_utf8(file)
@@ -122,19 +129,19 @@ impl Source {
     }
 }
 
-fn is_among(word: &str, words: &str) -> bool {
+pub(super) fn is_among(word: &str, words: &str) -> bool {
     words.split_whitespace().any(|it| it == word)
 }
 
-fn has_side_name(file: &InputFile) -> bool {
-    let stem = file.path.file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
+pub(super) fn has_side_name(path: &Path) -> bool {
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
     // Hadoop and Spark write `_SUCCESS` and the like.
-    is_among(&stem, SIDE_NAMES) || (stem.starts_with('_') && file.path.extension().is_none())
+    is_among(&stem, SIDE_NAMES) || (stem.starts_with('_') && path.extension().is_none())
 }
 
 /// The bytes of those files that may be part of a corpus.
 fn weight<'a>(files: impl Iterator<Item = &'a InputFile>) -> u64 {
-    files.filter(|file| !has_side_name(file)).map(|file| file.bytes).sum()
+    files.filter(|file| !has_side_name(&file.path)).map(|file| file.bytes).sum()
 }
 
 /// A Megatron folder often holds the records that it was made from, and a corpus of text may have a stray array.
@@ -226,26 +233,27 @@ fn choose(
     let objects = weight(of_kind(|it| matches!(it, Contents::Object(_))));
     let text = weight(of_kind(|it| matches!(it, Contents::Text)));
     // Without a field to look for, a folder of JSON objects is one of documents. But one object alone is a table of some shape.
-    let counted = of_kind(|it| matches!(it, Contents::Object(_))).filter(|it| !has_side_name(it));
+    let counted = of_kind(|it| matches!(it, Contents::Object(_))).filter(|it| !has_side_name(&it.path));
     let are_tables = has_field || text == 0 && !has_binary && counted.count() == 1;
     let (other_tables, text) =
         if are_tables { (other_tables + objects, text) } else { (other_tables, text + objects) };
     let is_of_records = records + other_tables > text;
     let mut chosen = Vec::new();
     for (file, contents) in files {
-        let is_minor = || has_side_name(&file) || file.bytes < records / 10;
+        let is_minor = || has_side_name(&file.path) || file.bytes < records / 10;
         match contents {
             Contents::Records => chosen.push(file),
             Contents::Table if is_of_records || has_field => chosen.push(file),
             Contents::OtherTable(error) | Contents::Object(error) if is_of_records => {
                 // A shard that is damaged, or has other columns, must not pass for a side file.
-                if !is_minor() || (file.bytes > SIDE_FILE_BYTES_MAX && !has_side_name(&file)) {
+                if !is_minor() || (file.bytes > SIDE_FILE_BYTES_MAX && !has_side_name(&file.path)) {
                     return Err(error);
                 }
                 on_skip(&file.path, "the source has records, and this file lacks their field");
             }
             Contents::Text
-                if is_of_records && (has_side_name(&file) || is_among(&file.suffix().0, SIDE_SUFFIXES)) =>
+                if is_of_records
+                    && (has_side_name(&file.path) || is_among(&file.suffix().0, SIDE_SUFFIXES)) =>
             {
                 on_skip(&file.path, "the source has records");
             }
@@ -264,7 +272,7 @@ fn check_is_the_corpus(
     if readable.is_empty() {
         return Err(DataError::bad_input(place, format!("holds no {FORMATS}; name another folder")));
     }
-    let counts = |file: &&InputFile| file.format != Format::Text || !has_side_name(file);
+    let counts = |file: &&InputFile| file.format != Format::Text || !has_side_name(&file.path);
     let text: u64 = readable.iter().filter(counts).map(|file| file.bytes).sum();
     let is_foreign = |file: &&InputFile| is_among(&file.suffix().0, FOREIGN_SUFFIXES);
     let foreign = weight(unreadable.iter().filter(is_foreign));

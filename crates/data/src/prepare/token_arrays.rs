@@ -5,10 +5,12 @@
 
 use std::io::{self, Read};
 use std::iter;
+use std::path::Path;
 
 use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
 
 use super::files::{InputFile, OnRead};
+use super::source::is_among;
 use crate::DataError;
 
 const RUN_TOKENS: u64 = 1 << 20;
@@ -42,12 +44,19 @@ impl Integer {
 
 impl TokenArray {
     /// Takes the token files out of `files`, which are sorted by path.
-    pub fn take_from(files: &mut Vec<InputFile>) -> Result<Vec<Self>, DataError> {
+    pub fn take_from(place: &Path, files: &mut Vec<InputFile>) -> Result<Vec<Self>, DataError> {
         let (mut arrays, mut is_taken) = (Vec::new(), vec![false; files.len()]);
-        let holds_tokens = |file: &InputFile| {
+        let has_input_ids = files.iter().any(|file| {
+            file.extension() == "npy"
+                && name_within(place, file).contains("input_ids")
+                && holds_tokens(place, file) == Some(true)
+        });
+        // Beside `input_ids`, an array of any other name is another column.
+        let is_side_array = |file: &InputFile| !holds_tokens(place, file).unwrap_or(!has_input_ids);
+        let is_of_tokens = |file: &InputFile| {
             file.extension() == "idx" || (file.extension() == "npy" && !is_side_array(file))
         };
-        let has_tokens = files.iter().any(holds_tokens);
+        let has_tokens = files.iter().any(is_of_tokens);
         for (number, file) in files.iter().enumerate() {
             match file.extension().as_str() {
                 "npy" if has_tokens && is_side_array(file) => continue,
@@ -190,13 +199,21 @@ impl TokenArray {
     }
 }
 
+fn name_within(place: &Path, file: &InputFile) -> String {
+    file.path.strip_prefix(place).unwrap_or(&file.path).to_string_lossy().to_lowercase()
+}
+
+/// What the last telling word of its path says, as in `tokens_lengths_07.npy` or `attention_mask/0.npy`.
+///
 /// Megatron keeps the order of its samples beside its tokens, and other tools keep their lengths or masks there.
-fn is_side_array(file: &InputFile) -> bool {
-    const LAST_WORDS: [&str; 9] =
-        ["index", "indices", "idx", "offsets", "lengths", "sizes", "mask", "masks", "labels"];
-    let name = file.path.file_stem().unwrap_or_default().to_string_lossy().to_lowercase();
-    name.contains("_indexmap")
-        || name.rsplit(['-', '_', '.']).next().is_some_and(|it| LAST_WORDS.contains(&it))
+fn holds_tokens(place: &Path, file: &InputFile) -> Option<bool> {
+    const OF_TOKENS: &str = "input inputs token tokens";
+    const OF_OTHERS: &str = "index indices idx indexmap offset offsets length lengths len lens seqlens sizes mask masks \
+        label labels target targets position positions pos type types segment segments weights starts ends boundaries";
+    let name = name_within(place, file);
+    let mut words = name.rsplit(|it: char| !it.is_ascii_alphabetic());
+    let last = words.find(|word| is_among(word, OF_TOKENS) || is_among(word, OF_OTHERS))?;
+    Some(is_among(last, OF_TOKENS) && !name.contains("_indexmap"))
 }
 
 pub(super) fn is_megatron_index(file: &InputFile) -> Result<bool, DataError> {

@@ -1,0 +1,53 @@
+//! What downloads, editors and caches leave beside a corpus: unfinished files, and further copies of its own.
+
+use std::path::Path;
+
+use super::files::{Format, InputFile};
+use super::source::is_among;
+use crate::DataError;
+
+const DATA_SUFFIXES: &str = "jsonl ndjson json parquet csv tsv txt gz zst zstd npy bin idx";
+/// Browsers and download tools add these until a file is whole.
+const UNFINISHED_SUFFIXES: &str = "part partial filepart crdownload download incomplete aria2";
+const COPY_SUFFIXES: &str = "bak backup orig old tmp temp";
+
+/// `files` are sorted by path. One that is named alone is always read.
+pub(super) fn without_leftovers(
+    place: &Path,
+    files: Vec<InputFile>,
+    on_skip: &dyn Fn(&Path, &str),
+) -> Result<Vec<InputFile>, DataError> {
+    for file in files.iter().filter(|file| file.path != place) {
+        let plain = file.path.with_extension("");
+        let has_plain_copy = || files.binary_search_by(|it| it.path.cmp(&plain)).is_ok();
+        let problem = if follows_data_suffix(file, UNFINISHED_SUFFIXES) {
+            "is a download that has not finished; finish it, or move it away"
+        } else if is_hub_blob(&file.path) {
+            "is in the hub's cache, which has every revision under other names; give --source one folder of its `snapshots`"
+        } else if file.format == Format::Jsonl && file.suffix().1 && has_plain_copy() {
+            "lies beside its own decompressed copy; move one of the two away"
+        } else {
+            continue;
+        };
+        return Err(DataError::bad_input(&file.path, problem));
+    }
+    let is_copy = |file: &InputFile| {
+        let is_editors = file.extension().strip_suffix('~').is_some_and(|it| is_among(it, DATA_SUFFIXES));
+        file.path != place && (is_editors || follows_data_suffix(file, COPY_SUFFIXES))
+    };
+    let (copies, files): (Vec<_>, _) = files.into_iter().partition(is_copy);
+    copies.iter().for_each(|file| on_skip(&file.path, "a backup or a temporary copy"));
+    Ok(files)
+}
+
+/// As in `a.jsonl.part`.
+fn follows_data_suffix(file: &InputFile, suffixes: &str) -> bool {
+    let inner =
+        || file.path.with_extension("").extension().unwrap_or_default().to_string_lossy().to_lowercase();
+    is_among(&file.extension(), suffixes) && is_among(&inner(), DATA_SUFFIXES)
+}
+
+fn is_hub_blob(path: &Path) -> bool {
+    let repository = path.parent().filter(|it| it.ends_with("blobs")).and_then(|it| it.parent()?.file_name());
+    repository.is_some_and(|it| it.as_encoded_bytes().starts_with(b"datasets--"))
+}
