@@ -415,10 +415,19 @@ fn many_tables_of_one_row_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the tables were read as text")]
 fn many_small_tables_with_named_rows_and_no_text_column_are_refused() {
-    let table = json!({"title": {"a": "A", "b": "B"}, "body": {"a": text(), "b": text()}});
-    assert!(five_files_of(&table).is_err(), "the tables were read as text");
+    for table in [
+        json!({"title": {"a": "A", "b": "B"}, "body": {"a": text(), "b": text()}}),
+        json!({"a": {"title": "A", "body": text()}, "b": {"title": "B", "body": text()}}),
+        json!({"body": [text(), text()], "id": [4, 5]}),
+    ] {
+        assert!(
+            five_files_of(&table).is_err_and(|it| it.contains("to_json")),
+            "the tables were read as text"
+        );
+    }
+    five_files_of(&json!({"title": {"en": "A", "pt-BR": "B"}, "body": {"en": text(), "pt-BR": text()}}))
+        .unwrap();
 }
 
 #[test]

@@ -84,6 +84,6 @@
 | [TR2](tr2-a-decimal-that-a-template-tests.md) | A decimal from Parquet was always true in a template. |
 | [TR3](tr3-a-delta-tables-missing-file.md) | A Delta table that lacks a data file was prepared. |
 | [Without an id](removed-files-of-partitions-and-other-tables.md) | The removed files of a Delta partition, and of Iceberg and Hudi tables, were trained on. |
-| [IN4 again](in4-many-small-tables.md) | Five or more small JSON tables were read as text (partly open). |
+| [IN4 again](in4-many-small-tables.md) | Five or more small JSON tables were read as text. |
 | [OU3 to OU8](ou3-ou8-conversations-trained-wrongly.md) | Conversations lost text, got a second generation prompt, or ignored the keys of other trainers. |
 | [OU11 to OU14](ou11-ou14-files-that-are-not-the-corpus.md) | Test splits, masks, backups and raw JSON were trained on. |

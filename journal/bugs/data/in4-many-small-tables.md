@@ -1,4 +1,4 @@
-# IN4 again. Five or more small JSON tables were read as text (partly open)
+# IN4 again. Five or more small JSON tables were read as text
 
 **Found by** an independent tester of the fixes to inputs, a model.
 
@@ -12,5 +12,6 @@
 
 **Cost.** A folder that is mostly documents of just those shapes is refused.
 
-**What stays open.** `{"en": {"title": ..., "body": ...}, "fr": {...}}` is both a translated document and what pandas writes for named rows, byte for byte. Refusing it would bring IN5 back.
-Columns that are lists are as unclear. The expected failure is `many_small_tables_with_named_rows_and_no_text_column_are_refused`.
+**Named rows.** `{"en": {"title": ..., "body": ...}, "fr": {...}}` is both a translated document and what pandas writes for named rows, byte for byte, so this first stayed open.
+But the shape need not be guessed: it is now refused, with the remedy for each reading, and so are columns that are lists. Only keys that are languages still make it a document, which keeps IN5's translations.
+Comparing the rows' names between files was rejected, since shards may repeat them. The test is `many_small_tables_with_named_rows_and_no_text_column_are_refused`.

@@ -6,7 +6,12 @@ use serde_json::value::RawValue;
 
 use super::files::InputFile;
 use super::records::{DEFAULT_FIELDS, Fields, MESSAGES_FIELD, RECORD_BYTES_MAX, with_finite_numbers};
+use super::source::is_among;
 use crate::DataError;
+
+/// The common ones of ISO 639-1.
+const LANGUAGES: &str = "af am ar az be bg bn bs ca cs cy da de el en eo es et eu fa fi fr ga gl gu he hi hr hu hy id is it ja ka kk km \
+    kn ko lt lv mk ml mn mr ms my nb ne nl nn no pa pl pt ro ru si sk sl sq sr sv sw ta te th tl tr uk ur uz vi zh";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Shape {
@@ -41,8 +46,14 @@ fn by_columns(top: &Fields) -> Shape {
         MESSAGES_FIELD => cells.values().any(|it| list(it).iter().any(|it| !object(it).is_empty())),
         name => DEFAULT_FIELDS.contains(&name) && !cells.is_empty(),
     });
+    // A document with its translations has the same shape, but no table names its rows or columns so.
+    let is_translated = names_languages(top) || names_languages(&objects[0]);
+    let mut is_text = objects.iter().flat_map(Fields::values).map(|it| it.get().starts_with(['"', '[']));
+    // An only column is the text itself.
+    let has_texts = if top.len() > 1 { is_text.any(|it| it) } else { is_text.all(|it| it) };
     judge(
-        are_alike && (has_its_column || is_numbered(&objects[0])),
+        are_alike && (has_its_column || is_numbered(&objects[0]))
+            || (are_alike && has_texts || are_as_long) && !is_translated,
         are_alike || are_as_long || has_its_column,
     )
 }
@@ -109,6 +120,12 @@ fn list(json: &RawValue) -> Vec<&RawValue> {
 
 fn is_record(json: &RawValue) -> bool {
     object(json).keys().any(|key| DEFAULT_FIELDS.contains(&key.as_str()))
+}
+
+/// As `en` and `pt-BR` do.
+fn names_languages(fields: &Fields) -> bool {
+    let is_language = |key: &String| key.split(['-', '_']).next().is_some_and(|it| is_among(it, LANGUAGES));
+    fields.len() > 1 && fields.keys().all(is_language)
 }
 
 fn is_numbered(fields: &Fields) -> bool {

@@ -69,8 +69,8 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
     Ok(match suffix.as_str() {
         "json" if records.next().transpose()?.is_none() => match one_object::shape(file)? {
             Shape::Document => Contents::Object(error),
-            Shape::Either => Contents::ObjectOrTable(error),
-            Shape::Table => Contents::OtherTable(error),
+            Shape::Either => Contents::ObjectOrTable(as_table(error)),
+            Shape::Table => Contents::OtherTable(as_table(error)),
         },
         "json" | "csv" | "tsv" => Contents::OtherTable(error),
         // Its name says that it is meant as text, and it has none of the usual fields.
@@ -78,6 +78,14 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
         _ if records::starts_with_json_lines(file)? => Contents::OtherTable(error),
         _ => Contents::Text,
     })
+}
+
+/// `--field` does not help with a table that is one object.
+fn as_table(error: DataError) -> DataError {
+    let DataError::BadInput { path, problem } = error else { return error };
+    let fault = problem.split(';').next().unwrap_or_default();
+    let remedy = r#"it looks like a table in one object, so write it with to_json(orient="records", lines=True), or name it .txt if it is a document"#;
+    DataError::BadInput { path, problem: format!("{fault}; {remedy}") }
 }
 
 /// Passes an error of reading on, and leaves those that the file's contents have caused.
