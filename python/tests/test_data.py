@@ -712,3 +712,18 @@ def test_the_export_of_one_expert_with_sigmoid_gates_runs_in_transformers_and_st
     logits = AutoModelForCausalLM.from_pretrained(tmp_path / "model")(tokens[:, :-1]).logits
     loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten())
     assert loss.item() == pytest.approx(first["loss"], rel=1e-4)
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_a_table_of_instructions_gives_conversations(tmp_path, chat_tokenizer, kind):
+    table = pd.DataFrame([{"instruction": QUESTION["content"], "input": None, "output": ANSWER["content"]}] * 20)
+    getattr(table, f"to_{kind}")(source := tmp_path / f"alpaca.{kind}")
+    assert prepared_chat(tmp_path, chat_tokenizer, ROLES_AND_CONTENTS, source)[0] == f"{RENDERED}<|im_end|>" * 20
+
+
+def test_a_column_of_token_ids_is_taken_as_it_is(tmp_path):
+    rows = np.random.default_rng(0).integers(50_000, size=(30, 20))
+    columns = {"input_ids": rows.tolist(), "labels": rows.tolist(), "attention_mask": [[1] * 19 + [0]] * 30}
+    pd.DataFrame(columns).to_parquet(tmp_path / "rows.parquet")
+    trimtab.prepare(tmp_path / "data", {"ids": tmp_path / "rows.parquet"}, vocab=50_000)
+    assert np.array_equal(np.fromfile(tmp_path / "data/ids.tokens", "<u2"), rows[:, :19].ravel())

@@ -245,3 +245,54 @@ fn the_keys_beside_a_conversation_are_heeded_or_refused() {
     let both = json!({"system": "S", "messages": [said("system", "T"), said("assistant", "A")]});
     assert_refused(TEMPLATE, &both, "another system message");
 }
+
+#[test]
+fn alpaca_sharegpt_and_completions_are_conversations() {
+    let wanted = "<system>S<end><user>Q\nI<end><assistant>[A<end>$]";
+    let from = |name: &str, value: &str| json!({"from": name, "value": value});
+    for record in [
+        json!({"system": "S", "instruction": "Q", "input": "I", "output": "A"}),
+        json!({"system": "S", "instruction": "Q\nI", "input": "", "output": "A"}),
+        json!({"system": "S", "query": "Q\nI", "response": "A"}),
+        json!({"system": "S", "prompt": "Q\nI", "completion": "A"}),
+        json!({"prompt": [said("system", "S"), said("user", "Q\nI")], "completion": [said("assistant", "A")]}),
+        json!({"conversations": [from("system", "S"), from("human", "Q\nI"), from("gpt", "A")]}),
+    ] {
+        assert_eq!(trained(TEMPLATE, &record).unwrap(), wanted, "{record}");
+    }
+    let prompt = [said("user", "Q"), said("assistant", "A"), said("user", "P")];
+    assert_eq!(
+        trained(TEMPLATE, &json!({"prompt": prompt, "completion": [said("assistant", "B")]})).unwrap(),
+        "<user>Q<end><assistant>A<end><user>P<end><assistant>[B<end>$]"
+    );
+    let turns = [
+        from("human", "Q"),
+        from("function_call", r#"{"name": "f", "arguments": {"a": 1}}"#),
+        from("observation", "O"),
+        from("gpt", "A"),
+    ];
+    let record = json!({"conversations": turns, "tools": r#"[{"name": "f"}]"#});
+    assert_eq!(
+        trained(&format!("{{{{ tools[0].function.name }}}}{TEMPLATE}"), &record).unwrap(),
+        r#"f<user>Q<end><assistant>[f{"a": 1}<end>]<tool>O<end><assistant>[A<end>$]"#
+    );
+    assert_refused(TEMPLATE, &json!({"prompt": null, "completion": "A"}), r#"but no "prompt""#);
+    assert_refused(TEMPLATE, &json!({"prompt": "Q", "completion": null}), "has no answer");
+    for record in [json!({"conversations": "[{'from': 'human'}]"}), json!({"input_ids": "[1, 2]"})] {
+        assert_refused(TEMPLATE, &record, "has a list as text");
+    }
+}
+
+#[test]
+fn token_ids_keep_their_loss_mask_and_lose_their_padding() {
+    let row = json!({"input_ids": b"QQAAA__", "attention_mask": [1, 1, 1, 1, 1, 0, 0]});
+    for (key, mask) in [
+        ("labels", json!([-100, -100, 65, 65, 65, -100, -100])),
+        ("completion_mask", json!([0, 0, 1, 1, 1, 0, 0])),
+    ] {
+        assert_eq!(trained("", &with(row.clone(), key, mask)).unwrap(), "QQ[AAA]");
+    }
+    assert_refused("", &with(row.clone(), "labels", json!(b"QAAA___")), r#"has 65 in "labels""#);
+    assert_refused("", &with(row, "loss_mask", json!([1])), "one integer for each token");
+    assert_refused("", &json!({"input_ids": [256]}), "line 1 holds the token 256");
+}

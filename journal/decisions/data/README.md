@@ -11,3 +11,4 @@
 | [resuming-uploads](resuming-uploads.md) | A data set waits on disk until it is on S3, and claims its prefix without conditional writes. |
 | [changing-a-runs-data](changing-a-runs-data.md) | A fork's job file holds each source's position, and a ramp's steps are cut as jobs of their sizes are. |
 | [whole-conversations](whole-conversations.md) | Tracers show that all of a conversation reaches its rendering, and other spellings are tried before it is refused. |
+| [other-layouts](other-layouts.md) | Alpaca, ShareGPT, completions and token ids are known by their keys, after `text` and `messages`. |

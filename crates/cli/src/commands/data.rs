@@ -45,7 +45,7 @@ pub struct PrepareArgs {
     /// Add the sources to those of this data set, with its tokenizer. It stays as it is, and its files are linked
     #[arg(long, value_name = "DATA", conflicts_with_all = ["vocab", "tokenizer"])]
     from: Option<PathBuf>,
-    /// The field or column that holds the text or the messages [default: text, or else messages]
+    /// The field or column that holds the text, the messages or the token ids [default: text, or else that of a usual layout]
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
     /// Which split of each source to read, such as validation, or all [default: train, or the only one]

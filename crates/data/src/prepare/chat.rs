@@ -26,6 +26,11 @@ pub(super) fn read<'a>(
 ) -> impl Iterator<Item = Result<Located<'a>, DataError>> + Send {
     records::read(file, field, on_read).map(move |record| match record? {
         (number, Record::Conversation(conversation)) => Ok(Located { file, number, conversation }),
+        (number, Record::Tokens(_)) => Err(records::refuse(
+            file,
+            number,
+            "has token ids among conversations; give each kind its own --source",
+        )),
         (number, Record::Document(_)) => Err(records::refuse(
             file,
             number,

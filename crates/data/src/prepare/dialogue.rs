@@ -5,14 +5,21 @@
 
 use super::jinja::{self, Value};
 use super::records::TOOLS_FIELD;
+use crate::special_tokens::ANSWER_ROLES;
 
+/// The keys of a question and its answer: those of TRL and OpenAI, of Alpaca, and of ms-swift.
+pub(super) const PAIRS: [(&str, &str); 3] =
+    [("prompt", "completion"), ("instruction", "output"), ("query", "response")];
 /// The keys of a record that count beside its messages.
-pub(super) const KEYS: [&str; 11] = [
+pub(super) const KEYS: [&str; 14] = [
     TOOLS_FIELD,
     "functions",
     "system",
     "history",
     "prompt",
+    "instruction",
+    "input",
+    "query",
     "chat_template_kwargs",
     "enable_thinking",
     "loss_scale",
@@ -57,16 +64,12 @@ pub(super) struct Dialogue<'t> {
 
 impl<'t> Dialogue<'t> {
     pub fn of_record(record: &Value<'t>, field: &str) -> Result<Self, String> {
-        let own = if let Some(Value::List(messages)) = record.field(field) { messages } else { &[][..] };
-        let own = own.iter().map(normalized).collect::<Result<Vec<_>, _>>()?;
+        let own = turns(record.field(field).unwrap_or(&Value::None), "assistant")?;
         let mut messages = history(record)?;
         let mut has_loss = Vec::from_iter(messages.iter().map(is_answer));
-        // A record of TRL may keep the start of its conversation apart, and that has no loss.
-        if let Some(Value::List(prompt)) = record.field("prompt")
-            && field != "prompt"
-            && own.first().is_some_and(is_answer)
-        {
-            messages.extend(prompt.iter().map(normalized).collect::<Result<Vec<_>, _>>()?);
+        // Any answers within a prompt have no loss.
+        if own.first().is_some_and(is_answer) {
+            messages.extend(question(record, field)?);
             has_loss.resize(messages.len(), false);
         }
         if let Some(system) = system_message(record, messages.first().or(own.first()))? {
@@ -76,7 +79,7 @@ impl<'t> Dialogue<'t> {
         let added = messages.len();
         messages.extend(own);
         let mut dialogue =
-            Self { messages, has_loss, tools: tools(record), variables: variables(record)?, added };
+            Self { messages, has_loss, tools: tools(record, field), variables: variables(record)?, added };
         for index in added..dialogue.messages.len() {
             let has_loss = has_a_loss(&dialogue.messages[index]);
             dialogue.has_loss.push(has_loss.map_err(|problem| dialogue.about(index, problem))?);
@@ -95,7 +98,11 @@ impl<'t> Dialogue<'t> {
     }
 
     fn check_is_an_example(&self, record: &Value) -> Result<(), String> {
-        let is_false = |key: &&str| matches!(record.field(key), Some(Value::Boolean(false)));
+        // A cell of CSV is always a text.
+        let is_false = |key: &&str| match record.field(key) {
+            Some(Value::Text(text)) => text.eq_ignore_ascii_case("false"),
+            value => matches!(value, Some(Value::Boolean(false))),
+        };
         if let Some(key) = ["label", "kto_tag"].into_iter().find(is_false) {
             return Err(format!("is marked as a bad example by {key:?}; remove such records, or that key"));
         }
@@ -139,6 +146,67 @@ pub(super) fn decoded<'t>(value: &Value<'t>) -> Value<'t> {
     value.as_text().and_then(jinja::parse_json_text).unwrap_or_else(|| value.clone())
 }
 
+/// A list of messages, or the content of one by `author`.
+fn turns<'t>(value: &Value<'t>, author: &str) -> Result<Vec<Value<'t>>, String> {
+    match value {
+        Value::List(messages) => messages.iter().map(|it| normalized(&of_sharegpt(it)?)).collect(),
+        content => Ok(vec![message(author, content.clone())]),
+    }
+}
+
+/// What the answer under `field` replies to, if the record keeps that apart.
+fn question<'t>(record: &Value<'t>, field: &str) -> Result<Vec<Value<'t>>, String> {
+    let of_preferences = [("prompt", "chosen"), ("prompt", "rejected")];
+    let Some((key, _)) = PAIRS.into_iter().chain(of_preferences).find(|(_, answer)| *answer == field) else {
+        return Ok(Vec::new());
+    };
+    // Alpaca's `input` follows its instruction on a line of its own, as in LLaMA-Factory and ms-swift.
+    let input = present(record, "input").filter(|_| key == "instruction");
+    match (present(record, key), input) {
+        (Some(Value::Text(first)), Some(Value::Text(second))) => {
+            turns(&format!("{first}\n{second}").into(), "user")
+        }
+        (Some(question), None) | (None, Some(question)) => turns(question, "user"),
+        (Some(_), Some(_)) => Err(r#"has an "instruction" or an "input" that is no text; repair it"#.into()),
+        (None, None) => Err(format!("has an answer under {field:?}, but no {key:?}; repair or remove it")),
+    }
+}
+
+fn is_of_sharegpt(message: &Value) -> bool {
+    present(message, "role").is_none() && present(message, "from").is_some()
+}
+
+/// ShareGPT has `from` and `value`, and names of its own for the roles. Any other message stays as it is.
+fn of_sharegpt<'t>(message: &Value<'t>) -> Result<Value<'t>, String> {
+    let Some(from) = message.field("from").and_then(Value::as_text).filter(|_| is_of_sharegpt(message))
+    else {
+        return Ok(message.clone());
+    };
+    let (value, rest) =
+        (message.field("value").cloned().unwrap_or(Value::None), message.without(&["from", "value"]));
+    let role = match from.trim().to_ascii_lowercase().as_str() {
+        "human" => "user",
+        "observation" => "tool",
+        "function_call" => {
+            let functions = match decoded(&value) {
+                Value::List(functions) => functions,
+                function @ Value::Map(_) => [function].into(),
+                _ => {
+                    return Err(r#"has a "function_call" whose value is not JSON; repair or remove it"#.into());
+                }
+            };
+            let calls = Value::List(functions.iter().map(as_tool).collect());
+            return Ok(rest
+                .with("role", "assistant".into())
+                .with("content", "".into())
+                .with("tool_calls", calls));
+        }
+        name if ANSWER_ROLES.contains(&name) => "assistant",
+        _ => from,
+    };
+    Ok(rest.with("role", role.into()).with("content", value))
+}
+
 /// A message as transformers hands it to a template: without the keys that are null, as Parquet's absent ones are, and
 /// with its reasoning under the names that templates read.
 fn normalized<'t>(message: &Value<'t>) -> Result<Value<'t>, String> {
@@ -180,15 +248,26 @@ fn system_message<'t>(record: &Value<'t>, first: Option<&Value>) -> Result<Optio
     }
 }
 
-/// OpenAI's earlier format has bare `functions`.
-fn tools<'t>(record: &Value<'t>) -> Value<'t> {
-    let wrap = |it: &Value<'t>| match it.field("function") {
-        None => Value::Map(vec![("type".into(), "function".into()), ("function".into(), it.clone())].into()),
-        Some(_) => it.clone(),
+/// OpenAI's earlier format has bare `functions`, and ShareGPT has such `tools` as JSON text.
+fn tools<'t>(record: &Value<'t>, field: &str) -> Value<'t> {
+    let is_sharegpt =
+        matches!(record.field(field), Some(Value::List(it)) if it.first().is_some_and(is_of_sharegpt));
+    let bare = match present(record, TOOLS_FIELD) {
+        None => present(record, "functions"),
+        tools => tools.filter(|_| is_sharegpt),
     };
-    match (present(record, TOOLS_FIELD), present(record, "functions").map(decoded)) {
-        (None, Some(Value::List(functions))) => Value::List(functions.iter().map(wrap).collect()),
+    match bare.map(decoded) {
+        Some(Value::List(functions)) => Value::List(functions.iter().map(as_tool).collect()),
         _ => record.field(TOOLS_FIELD).cloned().unwrap_or(Value::None),
+    }
+}
+
+fn as_tool<'t>(function: &Value<'t>) -> Value<'t> {
+    match function.field("function") {
+        None => {
+            Value::Map(vec![("type".into(), "function".into()), ("function".into(), function.clone())].into())
+        }
+        Some(_) => function.clone(),
     }
 }
 

@@ -25,6 +25,7 @@ mod table;
 mod template;
 mod text;
 mod token_arrays;
+mod token_rows;
 mod tokenizer;
 mod tracers;
 
@@ -53,7 +54,7 @@ pub struct Recipe {
     pub sources: Vec<(String, PathBuf)>,
     /// How text becomes tokens.
     pub vocabulary: Vocabulary,
-    /// The field or column with the text or the messages. By default `text`, or else `messages`.
+    /// The field or column with the text or the messages. By default `text`, or else that of another usual layout.
     pub field: Option<String>,
     /// Which split of each source is read. By default `train`, or the only one. `all` reads every file.
     pub split: Option<String>,
@@ -73,6 +74,13 @@ impl Recipe {
 
     fn extended(&self) -> Option<&Dataset> {
         if let Vocabulary::Dataset(old) = &self.vocabulary { Some(old) } else { None }
+    }
+}
+
+impl Dataset {
+    /// Tokens that came with their own mask have no template.
+    fn has_conversations(&self) -> bool {
+        self.has_loss_mask() && self.special_tokens().chat_template.is_some()
     }
 }
 
@@ -160,10 +168,10 @@ pub fn prepare(
         recipe.extended().into_iter().try_for_each(|old| tokenizer.check_names_are_known(old))?;
         tokenizer.special_tokens.turn_openers = chat::turn_openers(&tokenizer)?;
     }
-    if let Some(old) = recipe.extended().filter(|old| old.has_loss_mask() || !has_chat) {
+    if let Some(old) = recipe.extended().filter(|old| old.has_conversations() || !has_chat) {
         let given = tokenizer.special_tokens.chat_template.take().filter(|_| recipe.chat_template.is_some());
         tokenizer.special_tokens = old.special_tokens().clone();
-        if given.is_some() && !old.has_loss_mask() {
+        if given.is_some() && !old.has_conversations() {
             tokenizer.special_tokens.chat_template = given;
             tokenizer.special_tokens.tool_use_template = None;
         }
@@ -243,6 +251,15 @@ fn tokenize(
                 let write = |runs: Runs<_>| writer.add_conversations(name, runs);
                 encode_on_all_cores(conversations, |conversation| encoder.encode(conversation), write)
             }
+            Source::TokenRows(files) => {
+                let rows =
+                    files.iter().flat_map(|file| token_rows::read(file, field, tokenizer.vocab, on_read));
+                if token_rows::has_mask(files, field)? {
+                    writer.add_conversations(name, rows)
+                } else {
+                    writer.add_source(name, rows.map(|row| Ok(row?.into_iter().map(|it| it.0).collect())))
+                }
+            }
             Source::Tokens(arrays) => {
                 writer.add_source(name, arrays.iter().flat_map(|array| array.read(tokenizer.vocab, on_read)))
             }
@@ -261,7 +278,8 @@ fn choose_tokenizer(
     };
     let (separator, chat_template) =
         (recipe.separator.as_deref(), recipe.chat_template.as_ref().map(read).transpose()?);
-    let tokenized = sources.iter().filter(|source| matches!(source, Source::Tokens(_))).count();
+    let tokenized =
+        sources.iter().filter(|source| matches!(source, Source::Tokens(_) | Source::TokenRows(_))).count();
     match recipe.vocabulary {
         Vocabulary::File(ref path) | Vocabulary::FileWithoutToolUse(ref path) => {
             Tokenizer::load(Pretrained::read(path)?, separator, chat_template)

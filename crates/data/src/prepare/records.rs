@@ -1,4 +1,4 @@
-//! The records of a JSON, CSV, TSV or Parquet file: each is a document or a conversation. Empty ones are left out.
+//! The records of a JSON, CSV, TSV or Parquet file: each is a document, a conversation or token ids. Empty ones are left out.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Read};
@@ -15,15 +15,19 @@ use regex::Regex;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::dialogue::{KEYS, MEDIA_KEYS};
+use super::dialogue::{KEYS, MEDIA_KEYS, PAIRS};
 use super::files::{Format, InputFile, OnRead};
 use super::parquet_json::{self, StandIn};
 use super::table::{RowError, Rows};
+use super::token_rows::{self, TokenRow};
 use crate::DataError;
 
 pub(super) const MESSAGES_FIELD: &str = "messages";
 /// Without `--field`, the first of these that a record has. A conversation also takes the place of an empty text.
 pub(super) const DEFAULT_FIELDS: [&str; 2] = ["text", MESSAGES_FIELD];
+/// Where a record has none of those: ShareGPT's, and then after the [`PAIRS`] that of tokenizers.
+const SHAREGPT_FIELDS: [&str; 2] = ["conversations", "conversation"];
+const TOKENS_FIELD: &str = "input_ids";
 /// Beside a conversation: the functions that the assistant may call.
 pub(super) const TOOLS_FIELD: &str = "tools";
 pub(super) const RECORD_BYTES_MAX: u64 = 1 << 28;
@@ -34,12 +38,13 @@ const PARQUET_ROWS_AT_ONCE: usize = 64;
 pub(super) enum Record {
     Document(Vec<u8>),
     Conversation(Conversation),
+    Tokens(TokenRow),
 }
 
 pub(super) struct Conversation {
     /// The whole record. It stays text because templates print objects with their keys in the file's order.
     pub json: String,
-    /// The key of its list of messages.
+    /// The key of its list of messages, or of its only answer.
     pub field: String,
     /// If `json` has [stand-ins](StandIn): the record with others, and why it is refused if that changes its text.
     pub variant: Option<(String, String)>,
@@ -80,9 +85,20 @@ pub(super) fn utf8(text: &[u8]) -> Result<&str, String> {
 }
 
 fn choose_field<'a>(given: Option<&'a str>, present: &[&str]) -> Result<&'a str, String> {
-    let default = DEFAULT_FIELDS.into_iter().find(|field| present.contains(field));
+    let answers = PAIRS.into_iter().filter(|(question, _)| present.contains(question)).map(|it| it.1);
+    let mut usual = DEFAULT_FIELDS.into_iter().chain(SHAREGPT_FIELDS).chain(answers).chain([TOKENS_FIELD]);
+    let default = usual.find(|field| present.contains(field));
     let field = given.or(default).unwrap_or(DEFAULT_FIELDS[0]);
     if present.contains(&field) { Ok(field) } else { Err(no_text(field, present)) }
+}
+
+/// Whether the `chosen` field holds the answer to a question. A text under a `given` one is a document.
+fn is_an_answer(given: Option<&str>, chosen: &str) -> bool {
+    given.is_none() && PAIRS.iter().any(|(_, answer)| *answer == chosen)
+}
+
+fn no_answer(field: &str) -> String {
+    format!("has no answer under {field:?}; give it one, or remove the record")
 }
 
 fn no_text(field: &str, present: &[&str]) -> String {
@@ -197,13 +213,22 @@ fn parse_json(json: &[u8], field: Option<&str>) -> Result<Option<Record>, String
     };
     let present = Vec::from_iter(record.keys().map(String::as_str));
     let value_of = |field: &str| record.get(field).map_or("null", |value| value.get());
+    let given = field;
     let parse = |field: &str| match value_of(field) {
+        "null" | NOT_FINITE if is_an_answer(given, field) => Err(no_answer(field)),
         // pandas has NaN for a missing text.
         "null" | NOT_FINITE => Ok(None),
-        text if text.starts_with('"') => {
+        list if list.strip_prefix('[').is_some_and(|it| {
+            it.trim_start().starts_with(|it: char| it.is_ascii_digit() || "-[".contains(it))
+                || field == TOKENS_FIELD
+        }) =>
+        {
+            token_rows::parse(&record, field).map(|row| (!row.is_empty()).then_some(Record::Tokens(row)))
+        }
+        text if text.starts_with('"') && !is_an_answer(given, field) => {
             document(serde_json::from_str::<String>(text).map_err(not_json)?, field)
         }
-        messages if messages.starts_with('[') => {
+        messages if messages.starts_with('[') || is_an_answer(given, field) => {
             let is_present = |key: &&str| !["null", NOT_FINITE, "[]", "\"\""].contains(&value_of(key));
             MEDIA_KEYS.into_iter().find(is_present).map_or(Ok(()), refuse_media)?;
             let others = KEYS
@@ -264,6 +289,8 @@ fn table<'a>(
         RowError::Malformed(problem) => refuse(file, number, problem),
     };
     let header = header.map_err(|error| explain(number, error))?;
+    let names = Vec::from_iter(header.iter().map(|name| String::from_utf8_lossy(name).trim().to_lowercase()));
+    let answer = answer_column(&header, field);
     let column = find_column(&header, field).map_err(|problem| refuse(file, number, problem))?;
     let (field, columns) = (field.unwrap_or(DEFAULT_FIELDS[0]), header.len());
     let parse = move |mut cells: Vec<Vec<u8>>| {
@@ -272,6 +299,16 @@ fn table<'a>(
             return Err(format!(
                 "has {found} cells, and the header has {columns}; quote each cell that holds {delimiter:?} or a line break"
             ));
+        }
+        if let Some(answer) = answer {
+            let counted =
+                names.iter().zip(&cells).filter(|(name, _)| *name == answer || KEYS.contains(&name.as_str()));
+            let record: Result<serde_json::Map<_, _>, String> =
+                counted.map(|(name, cell)| Ok((name.clone(), utf8(cell)?.into()))).collect();
+            return Ok(Some(Record::Conversation(Conversation::new(
+                Value::from(record?).to_string(),
+                answer,
+            ))));
         }
         utf8(&cells[column])?;
         document(cells.swap_remove(column), field)
@@ -286,7 +323,7 @@ fn table<'a>(
 pub(super) fn find_column(header: &[Vec<u8>], field: Option<&str>) -> Result<usize, String> {
     let names = Vec::from_iter(header.iter().map(|name| String::from_utf8_lossy(name)));
     let names = Vec::from_iter(names.iter().map(|name| name.trim()));
-    let field = field.unwrap_or(DEFAULT_FIELDS[0]);
+    let field = field.or(answer_column(header, field)).unwrap_or(DEFAULT_FIELDS[0]);
     let is_exact = names.contains(&field);
     let is_named = |name: &str| name == field || (!is_exact && name.eq_ignore_ascii_case(field));
     match Vec::from_iter((0..names.len()).filter(|column| is_named(names[*column])))[..] {
@@ -294,6 +331,13 @@ pub(super) fn find_column(header: &[Vec<u8>], field: Option<&str>) -> Result<usi
         [column] => Ok(column),
         _ => Err(format!("names several columns {field:?}; rename all but one")),
     }
+}
+
+/// The name of the answers, in a table of questions and answers.
+fn answer_column(header: &[Vec<u8>], given: Option<&str>) -> Option<&'static str> {
+    let names = Vec::from_iter(header.iter().map(|name| String::from_utf8_lossy(name).trim().to_lowercase()));
+    let chosen = choose_field(None, &Vec::from_iter(names.iter().map(String::as_str))).ok();
+    chosen.filter(|it| is_an_answer(given, it))
 }
 
 /// Whether this is a list of objects, or such a list as JSON text. A plain corpus may have other things by that name.
@@ -309,6 +353,9 @@ fn document(text: impl Into<Vec<u8>>, field: &str) -> Result<Option<Record>, Str
     if names_conversations && serde_json::from_slice::<Vec<serde_json::Map<String, Value>>>(&text).is_ok() {
         return Err(format!("has JSON text under {field:?}; decode it, so that it is a list of messages"));
     }
+    if names_conversations && text.starts_with(b"[{'") || field == TOKENS_FIELD && text.starts_with(b"[") {
+        return Err(format!("has a list as text under {field:?}; decode it"));
+    }
     Ok((!text.is_empty()).then_some(Record::Document(text)))
 }
 
@@ -322,13 +369,17 @@ fn parquet<'a>(
     let metadata = reader.metadata().file_metadata();
     let (schema, stated_rows) = (metadata.schema(), metadata.num_rows());
     let present: Vec<_> = schema.get_fields().iter().map(|column| column.name()).collect();
-    let fallback = field.unwrap_or(MESSAGES_FIELD);
+    let (given, fallback) = (field, field.unwrap_or(MESSAGES_FIELD));
     let field = choose_field(field, &present).map_err(|problem| DataError::bad_input(&file.path, problem))?;
     let is_read = |column: &&TypePtr| [field, fallback].contains(&column.name());
     // Beside plain text, no other column is fetched.
     let has_lists =
         schema.get_fields().iter().filter(is_read).any(|it| it.is_group() || parquet_json::is_json(it));
-    let is_beside = |name| has_lists && KEYS.iter().chain(&MEDIA_KEYS).any(|key| *key == name);
+    let is_pair = is_an_answer(given, field);
+    let is_beside = |name| {
+        (has_lists || is_pair)
+            && KEYS.iter().chain(&MEDIA_KEYS).chain(&token_rows::KEYS).any(|key| *key == name)
+    };
     let columns = schema.get_fields().iter().filter(|column| is_read(column) || is_beside(column.name()));
     let projection = Type::group_type_builder(schema.name())
         .with_fields(columns.cloned().collect())
@@ -358,8 +409,8 @@ fn parquet<'a>(
         let is_fallback = |(name, value): (&String, &Field)| {
             name == fallback && may_be_conversation(&value.to_json_value())
         };
-        let record = match parse_row(&row, &columns, field) {
-            Ok(None) if row.get_column_iter().any(is_fallback) => parse_row(&row, &columns, fallback),
+        let record = match parse_row(&row, &columns, field, is_pair) {
+            Ok(None) if row.get_column_iter().any(is_fallback) => parse_row(&row, &columns, fallback, false),
             record => record,
         };
         Ok(record.map_err(|problem| refuse(file, number, problem))?.map(|record| (number, record)))
@@ -367,11 +418,12 @@ fn parquet<'a>(
     Ok(Box::new(records.filter_map(Result::transpose)))
 }
 
-fn parse_row(row: &Row, columns: &Type, field: &str) -> Result<Option<Record>, String> {
+fn parse_row(row: &Row, columns: &Type, field: &str, is_pair: bool) -> Result<Option<Record>, String> {
     let [mut one, mut other] = StandIn::both();
-    let mut record = parse_row_with(row, columns, field, &mut one)?;
+    let mut record = parse_row_with(row, columns, field, is_pair, &mut one)?;
     if let (Some(Record::Conversation(conversation)), Some(problem)) = (&mut record, one.problem) {
-        let Some(Record::Conversation(variant)) = parse_row_with(row, columns, field, &mut other)? else {
+        let Some(Record::Conversation(variant)) = parse_row_with(row, columns, field, is_pair, &mut other)?
+        else {
             return Err(problem);
         };
         conversation.variant = Some((variant.json, problem));
@@ -383,34 +435,27 @@ fn parse_row_with(
     row: &Row,
     columns: &Type,
     field: &str,
+    is_pair: bool,
     stand_in: &mut StandIn,
 ) -> Result<Option<Record>, String> {
-    if columns.get_fields().iter().any(|column| column.name() == field && parquet_json::is_json(column)) {
-        // A null is left out of the row's JSON.
-        let is_null = row.get_column_iter().any(|(name, value)| name == field && *value == Field::Null);
-        return if is_null {
-            Ok(None)
-        } else {
-            parse_json(parquet_json::of_row(row, columns, stand_in)?.as_bytes(), Some(field))
-        };
-    }
+    let is_json = columns.get_fields().iter().any(|it| it.name() == field && parquet_json::is_json(it));
     match row.get_column_iter().find(|(name, _)| *name == field).map(|(_, value)| value) {
-        Some(Field::Str(text)) => document(text.as_bytes(), field),
-        Some(Field::Bytes(text)) => document(text.data(), field),
-        Some(Field::Null) => Ok(None),
-        Some(Field::ListInternal(_)) => {
-            let is_present = |value: &Field| match value {
-                Field::ListInternal(list) => list.len() > 0,
-                Field::Str(text) => !text.is_empty(),
-                value => *value != Field::Null,
-            };
-            let mut media = row
-                .get_column_iter()
-                .filter(|(name, it)| MEDIA_KEYS.contains(&name.as_str()) && is_present(it));
-            media.next().map_or(Ok(()), |(name, _)| refuse_media(name))?;
-            let json = parquet_json::of_row(row, columns, stand_in)?;
-            Ok(Some(Record::Conversation(Conversation::new(json, field))))
-        }
-        _ => Err(format!("has neither text nor messages in column {field:?}; use --field")),
+        Some(Field::Null) if is_pair => return Err(no_answer(field)),
+        Some(Field::Null) => return Ok(None),
+        _ if is_json || is_pair => {}
+        Some(Field::ListInternal(_)) => {}
+        Some(Field::Str(text)) => return document(text.as_bytes(), field),
+        Some(Field::Bytes(text)) => return document(text.data(), field),
+        _ => return Err(format!("has neither text nor messages in column {field:?}; use --field")),
     }
+    let is_present = |value: &Field| match value {
+        Field::ListInternal(list) => list.len() > 0,
+        Field::Str(text) => !text.is_empty(),
+        value => *value != Field::Null,
+    };
+    // Their bytes have no form in JSON.
+    let mut media =
+        row.get_column_iter().filter(|(name, it)| MEDIA_KEYS.contains(&name.as_str()) && is_present(it));
+    media.next().map_or(Ok(()), |(name, _)| refuse_media(name))?;
+    parse_json(parquet_json::of_row(row, columns, stand_in)?.as_bytes(), Some(field).filter(|_| !is_pair))
 }

@@ -31,7 +31,7 @@ pub(super) fn of_sources(
                 chat::read(file, field, &|_| ()).map(|record| Ok(format.render(&record?)?.text.into_bytes()))
             })
         }
-        Source::Tokens(_) => Ok(Vec::new()),
+        Source::Tokens(_) | Source::TokenRows(_) => Ok(Vec::new()),
     };
     Ok(sources.iter().map(of_source).collect::<Result<Vec<_>, _>>()?.concat())
 }

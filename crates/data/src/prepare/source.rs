@@ -41,6 +41,7 @@ pub(super) enum Source {
     Text(Vec<InputFile>),
     Chat(Vec<InputFile>),
     Tokens(Vec<TokenArray>),
+    TokenRows(Vec<InputFile>),
 }
 
 impl Source {
@@ -99,31 +100,36 @@ impl Source {
         // These come last, so that they do not crowd out the others where only a few are named.
         empty.iter().for_each(|file| on_skip(&file.path, "empty"));
         check_is_the_corpus(place, &readable, &unreadable)?;
-        if !starts_with_conversation(&readable, field)? {
-            return Ok(Self::Text(readable));
+        let (kind, source): (_, fn(_) -> _) = match first_record(&readable, field)? {
+            Some(Record::Conversation(_)) => ("conversations", Self::Chat),
+            Some(Record::Tokens(_)) => ("token ids", Self::TokenRows),
+            _ => return Ok(Self::Text(readable)),
+        };
+        let (plain, records): (Vec<_>, _) =
+            readable.into_iter().partition(|file| file.format == Format::Text);
+        if field.is_none() && weight(plain.iter()) > records.iter().map(|file| file.bytes).sum() {
+            let problem = format!(
+                "has {kind}, but most of its source is plain text; give --source such files alone, or move it away to read the text"
+            );
+            return Err(DataError::bad_input(&records[0].path, problem));
         }
-        let (plain, chat): (Vec<_>, _) = readable.into_iter().partition(|file| file.format == Format::Text);
-        if field.is_none() && weight(plain.iter()) > chat.iter().map(|file| file.bytes).sum() {
-            let problem = "has conversations, but most of its source is plain text; give --field messages to read only the \
-                           conversations, or move it away to read the text";
-            return Err(DataError::bad_input(&chat[0].path, problem));
-        }
-        plain.iter().for_each(|file| on_skip(&file.path, "the source has conversations"));
-        Ok(Self::Chat(chat))
+        plain.iter().for_each(|file| on_skip(&file.path, &format!("the source has {kind}")));
+        Ok(source(records))
     }
 
     /// The first file with records, if it was taken for text although it has conversations too.
     pub fn file_with_both_kinds(&self) -> Result<Option<&Path>, DataError> {
         let Self::Text(files) = self else { return Ok(None) };
         let Some(file) = files.iter().find(|file| file.format != Format::Text) else { return Ok(None) };
-        let has_both = starts_with_conversation(std::slice::from_ref(file), Some(records::MESSAGES_FIELD));
+        let first = first_record(std::slice::from_ref(file), Some(records::MESSAGES_FIELD));
+        let has_both = first.map(|it| matches!(it, Some(Record::Conversation(_))));
         Ok(sniff::if_readable(has_both)?.is_ok_and(|it| it).then_some(&file.path))
     }
 
     /// The files that are read.
     pub fn files(&self) -> Vec<&InputFile> {
         match self {
-            Self::Text(files) | Self::Chat(files) => files.iter().collect(),
+            Self::Text(files) | Self::Chat(files) | Self::TokenRows(files) => files.iter().collect(),
             Self::Tokens(arrays) => arrays.iter().map(|array| &array.file).collect(),
         }
     }
@@ -294,8 +300,8 @@ fn check_is_the_corpus(
     Err(DataError::bad_input(place, problem))
 }
 
-fn starts_with_conversation(files: &[InputFile], field: Option<&str>) -> Result<bool, DataError> {
+fn first_record(files: &[InputFile], field: Option<&str>) -> Result<Option<Record>, DataError> {
     let structured = files.iter().filter(|file| file.format != Format::Text);
     let first = structured.flat_map(|file| records::read(file, field, &|_| ())).next().transpose()?;
-    Ok(matches!(first, Some((_, Record::Conversation(_)))))
+    Ok(first.map(|(_, record)| record))
 }

@@ -35,6 +35,11 @@ pub(super) fn read<'a>(
             }
             Ok(separated(text, separator, mark))
         }
+        (number, Record::Tokens(_)) => Err(records::refuse(
+            file,
+            number,
+            "has token ids among documents; give each kind its own --source",
+        )),
         (number, Record::Conversation(_)) => Err(records::refuse(
             file,
             number,

@@ -189,14 +189,15 @@ impl TokenArray {
 
     fn token(&self, bytes: &[u8], vocab: usize) -> Result<u32, DataError> {
         let value = self.integer.decode(bytes);
-        u32::try_from(value).ok().filter(|token| (*token as usize) < vocab).ok_or_else(|| {
-            let problem = format!(
-                "holds the token {value}, outside the vocabulary of {vocab}; give the --tokenizer that made it, or \
-                 its size as --vocab"
-            );
-            DataError::bad_input(&self.file.path, problem)
-        })
+        let token = u32::try_from(value).ok().filter(|token| (*token as usize) < vocab);
+        token.ok_or_else(|| DataError::bad_input(&self.file.path, outside(value, vocab)))
     }
+}
+
+pub(super) fn outside(token: impl std::fmt::Display, vocab: usize) -> String {
+    format!(
+        "holds the token {token}, outside the vocabulary of {vocab}; give the --tokenizer that made it, or its size as --vocab"
+    )
 }
 
 fn name_within(place: &Path, file: &InputFile) -> String {

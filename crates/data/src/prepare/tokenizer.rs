@@ -188,7 +188,7 @@ impl Tokenizer {
         are_tokenized: bool,
     ) -> Result<Self, DataError> {
         let (json, special, vocab) = (old.tokenizer_json()?, old.special_tokens().clone(), old.vocab());
-        if old.has_loss_mask() && chat_template.is_some() && chat_template != special.chat_template {
+        if old.has_conversations() && chat_template.is_some() && chat_template != special.chat_template {
             let problem = "differs from that of the conversations in --from; leave it out";
             return Err(DataError::invalid("--chat-template", problem));
         }
@@ -232,7 +232,7 @@ impl Tokenizer {
         });
         let described: Value = serde_json::from_slice(&self.json).unwrap_or_default();
         let added = described["added_tokens"].as_array().map_or(&[][..], Vec::as_slice);
-        if old.named_tokens().is_some() || old.has_loss_mask() || added.is_empty() {
+        if old.named_tokens().is_some() || old.has_conversations() || added.is_empty() {
             return Ok(());
         }
         let SpecialTokens { chat_template, tool_use_template, bos_token, other_tokens, .. } =

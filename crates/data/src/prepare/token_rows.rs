@@ -1,0 +1,78 @@
+//! Records that are tokenized already, as `datasets` and TRL write them.
+//!
+//! Invariant: padding is left out, and a token that any of a record's masks excludes has no loss.
+
+use super::files::{InputFile, OnRead};
+use super::records::{self, Fields, Record};
+use crate::DataError;
+
+const ATTENTION_MASK: &str = "attention_mask";
+const LABELS: &str = "labels";
+/// The keys of a record that count beside its tokens.
+pub(super) const KEYS: [&str; 5] =
+    [ATTENTION_MASK, LABELS, "completion_mask", "assistant_masks", "loss_mask"];
+/// The label of a token without a loss.
+const IGNORED: i64 = -100;
+
+/// Each token, and whether it has a loss.
+pub(super) type TokenRow = Vec<(u32, bool)>;
+
+/// An error completes a sentence that starts with the record's place.
+pub(super) fn parse(record: &Fields, field: &str) -> Result<TokenRow, String> {
+    let list = |key: &str| record.get(key).map(|it| it.get()).filter(|it| it.starts_with('['));
+    let tokens: Vec<u32> = serde_json::from_str(list(field).unwrap_or_default()).map_err(|_| {
+        format!("has a list under {field:?} that holds neither token ids nor messages; use --field")
+    })?;
+    let (mut has_loss, mut is_kept) = (vec![true; tokens.len()], vec![true; tokens.len()]);
+    for (key, json) in KEYS.into_iter().filter(|key| *key != field).filter_map(|key| Some((key, list(key)?)))
+    {
+        let values = serde_json::from_str::<Vec<i64>>(&json.replace("true", "1").replace("false", "0"));
+        let values = values.ok().filter(|it| it.len() == tokens.len());
+        let values = values.ok_or_else(|| {
+            format!("has {key:?} without one integer for each token; repair or remove them")
+        })?;
+        let flags = if key == ATTENTION_MASK { &mut is_kept } else { &mut has_loss };
+        for ((flag, value), token) in flags.iter_mut().zip(values).zip(&tokens) {
+            let (no, yes) = if key == LABELS { (IGNORED, i64::from(*token)) } else { (0, 1) };
+            if value != no && value != yes {
+                return Err(format!(
+                    "has {value} in {key:?}, where only {no} or {yes} fits its token; repair or remove them"
+                ));
+            }
+            *flag &= value == yes;
+        }
+    }
+    Ok(tokens.into_iter().zip(has_loss).zip(is_kept).filter(|(_, is_kept)| *is_kept).map(|it| it.0).collect())
+}
+
+/// Whether any token but a record's first, which nothing in that record predicts, has no loss.
+pub(super) fn has_mask(files: &[InputFile], field: Option<&str>) -> Result<bool, DataError> {
+    for row in files.iter().flat_map(|file| read(file, field, usize::MAX, &|_| ())) {
+        if row?.iter().skip(1).any(|(_, has_loss)| !has_loss) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Stop at the first error: what follows it means nothing.
+pub(super) fn read<'a>(
+    file: &'a InputFile,
+    field: Option<&'a str>,
+    vocab: usize,
+    on_read: OnRead<'a>,
+) -> impl Iterator<Item = Result<TokenRow, DataError>> {
+    records::read(file, field, on_read).map(move |record| match record? {
+        (number, Record::Tokens(row)) => match row.iter().find(|(token, _)| *token as usize >= vocab) {
+            Some((token, _)) => {
+                Err(records::refuse(file, number, super::token_arrays::outside(*token, vocab)))
+            }
+            None => Ok(row),
+        },
+        (number, _) => Err(records::refuse(
+            file,
+            number,
+            "has no token ids, as others have; give each kind its own --source",
+        )),
+    })
+}
