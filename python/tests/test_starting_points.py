@@ -281,7 +281,7 @@ def test_a_job_warns_of_records_that_an_earlier_release_took_for_text(cluster, r
     (root / "records.txt").write_text('{"body": "some words"}\n' * 2000)
     trimtab.prepare(data := root / "earlier", {"records": root / "records.txt"}, vocab=256)
     manifest = json.loads((data / "dataset.json").read_text())
-    del manifest["named_tokens"]
+    del manifest["named_tokens"], manifest["sources"][0]["preparer"]
     (data / "dataset.json").write_text(json.dumps(manifest))
     with pytest.warns(trimtab.TrimtabWarning, match="records of JSON as text in its source records"):
         cluster.submit(keys | {"data.path": data}).wait(timeout=600)

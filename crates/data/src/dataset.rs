@@ -268,9 +268,10 @@ impl Dataset {
         }
     }
 
-    /// Whether `new`, which describes the same tokens, names some that an earlier release did not record here.
-    pub(crate) fn lacks_names_of(&self, new: &Manifest) -> bool {
+    /// Whether `new`, which describes the same tokens, has names of tokens or a preparer that an earlier release did not record here.
+    pub(crate) fn lacks_records_of(&self, new: &Manifest) -> bool {
         self.named_tokens().is_none() && new.named_tokens.as_ref().is_some_and(|it| !it.is_empty())
+            || self.manifest().sources.iter().zip(&new.sources).any(|(old, new)| old.preparer < new.preparer)
     }
 
     /// Reads the whole data set, and checks it against the digest. On S3 this reads the server's copy.

@@ -1,13 +1,14 @@
-//! Finds the traces of an earlier release's mistakes in a data set that it prepared.
+//! Says which of an earlier release's mistakes a data set that it prepared may have.
 //!
 //! Invariants:
-//! - Only a data set without `named_tokens` is looked at, since this release always records those.
-//! - It reads a bounded sample, from the start of each source. A trace is no proof, so it leads only to a warning.
+//! - Only sources of an earlier preparer are in doubt. Most mistakes leave no trace, so each such source is.
+//! - Traces are looked for in a bounded sample, from the start of each source. A trace is no proof, so it leads only to a warning.
 
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
+use crate::manifest::{PREPARER, SourceEntry};
 use crate::special_tokens::ANSWER_ROLES;
 use crate::{Dataset, SpecialTokens};
 
@@ -39,13 +40,29 @@ struct Model<'a> {
 }
 
 impl Dataset {
-    /// What suggests that an earlier release prepared it wrongly. It completes "the data set ...".
+    /// What an earlier release may have got wrong in preparing it. It completes "the data set ...".
     pub fn doubt(&self) -> Option<String> {
-        let json = self.named_tokens().is_none().then(|| self.tokenizer_json())?.ok()?;
+        let earlier = self.manifest().sources.iter().filter(|it| is_earlier(it));
+        // Conversations have every fault of other sources, and more.
+        let source = earlier.min_by_key(|it| !it.loss_mask)?;
+        let faults = match source.loss_mask {
+            true => "conversations with missing text, a loss on the wrong tokens, or a test split",
+            false => "a test split, or other files that are not the corpus",
+        };
+        let listed = r#"see "Data sets to prepare again" in CHANGELOG.md"#;
+        Some(
+            self.trace()
+                .unwrap_or_else(|| format!("may have {faults} in its source {} ({listed})", source.name)),
+        )
+    }
+
+    fn trace(&self) -> Option<String> {
+        let json = self.tokenizer_json().ok()?;
         let file: TokenizerFile =
             serde_json::from_slice(json.get(..TOKENIZER_BYTES_MAX).unwrap_or(&json)).ok()?;
         let SpecialTokens { bos_token, chat_template, .. } = self.special_tokens();
         if self.has_loss_mask()
+            && self.named_tokens().is_none()
             && bos_token.is_none()
             && chat_template.as_ref().is_some_and(|it| it.contains("bos_token"))
             && let Some(bos) = file.added_tokens.iter().find(|it| BOS_SPELLINGS.contains(&&*it.content))
@@ -53,7 +70,8 @@ impl Dataset {
             return Some(format!("lacks {} where its chat template has bos_token", bos.content));
         }
         let spellings = spellings(file)?;
-        self.manifest().sources.iter().enumerate().take(SOURCES_MAX).find_map(|(number, source)| {
+        let earlier = self.manifest().sources.iter().enumerate().filter(|(_, it)| is_earlier(it));
+        earlier.take(SOURCES_MAX).find_map(|(number, source)| {
             let mut stored = vec![0; source.tokens.min(TOKENS_OF_A_SOURCE) as usize];
             self.read_array(number, 0, &mut stored).ok()?;
             let vocab = self.vocab() as u32;
@@ -69,6 +87,10 @@ impl Dataset {
             ))
         })
     }
+}
+
+fn is_earlier(source: &SourceEntry) -> bool {
+    source.preparer < Some(PREPARER)
 }
 
 /// Every common kind of tokenizer spells visible ASCII as itself.

@@ -2,7 +2,7 @@
 //!
 //! - An interrupted writer leaves nothing that opens.
 //! - An existing data set is never replaced, because jobs may be reading it. Writing the same one
-//!   again succeeds, so set-up scripts can be rerun, and records the names of tokens that an earlier release left out.
+//!   again succeeds, so set-up scripts can be rerun, and records what an earlier release left out of its manifest.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -13,8 +13,8 @@ use trimtab_numerics::Random;
 
 use crate::encoding::{self, Encoding};
 use crate::manifest::{
-    self, Array, IndexEntry, MANIFEST_FILE, Manifest, SOURCE_TOKENS_MIN, SourceEntry, TOKENIZER_FILE,
-    VOCAB_MAX,
+    self, Array, IndexEntry, MANIFEST_FILE, Manifest, PREPARER, SOURCE_TOKENS_MIN, SourceEntry,
+    TOKENIZER_FILE, VOCAB_MAX,
 };
 use crate::packing::index_entry;
 use crate::token_file::TokenFile;
@@ -145,7 +145,14 @@ impl DatasetWriter {
             return Err(DataError::invalid(format!("--source {name}"), problem));
         }
         let (name, loss_mask) = (name.to_owned(), index.is_some());
-        self.manifest.sources.push(SourceEntry { name, tokens, blake3, loss_mask, index });
+        self.manifest.sources.push(SourceEntry {
+            name,
+            tokens,
+            blake3,
+            loss_mask,
+            index,
+            preparer: Some(PREPARER),
+        });
         Ok(())
     }
 
@@ -158,7 +165,7 @@ impl DatasetWriter {
         if self.out.join(MANIFEST_FILE).exists() {
             let same = |old: &Dataset| old.is_whole_copy_of(&self.manifest).unwrap_or(false);
             let old = Dataset::open(&self.out).ok().filter(same).ok_or_else(|| holds_another(&self.out))?;
-            if old.lacks_names_of(&self.manifest) {
+            if old.lacks_records_of(&self.manifest) {
                 self.staging.replace_only(MANIFEST_FILE)?;
             }
         } else {

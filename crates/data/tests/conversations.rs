@@ -184,12 +184,7 @@ fn the_traces_of_mistakes_are_found_only_in_what_an_earlier_release_prepared() {
     let doubt_if_earlier = |recipe: Recipe| {
         let data = folder.prepare(&recipe).unwrap();
         assert_eq!(data.doubt(), None);
-        let path = data.path().join("dataset.json");
-        let mut manifest: serde_json::Map<String, Value> =
-            serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-        manifest.remove("named_tokens");
-        fs::write(path, json!(manifest).to_string()).unwrap();
-        Dataset::open(data.path()).unwrap().doubt()
+        trace_in(&as_of_an_earlier_release(&data))
     };
     for vocab in [256, 280] {
         let of_text = |text: &str| {
@@ -271,11 +266,18 @@ fn a_data_set_with_another_padding_token_is_another_data_set() {
 /// `data` without what earlier releases did not record.
 fn as_of_an_earlier_release(data: &Dataset) -> Dataset {
     let path = data.path().join("dataset.json");
-    let mut manifest: serde_json::Map<String, Value> =
-        serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    manifest.remove("named_tokens");
-    fs::write(path, json!(manifest).to_string()).unwrap();
+    let mut manifest: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    manifest.as_object_mut().unwrap().remove("named_tokens");
+    for source in manifest["sources"].as_array_mut().unwrap() {
+        source.as_object_mut().unwrap().remove("preparer");
+    }
+    fs::write(path, manifest.to_string()).unwrap();
     Dataset::open(data.path()).unwrap()
+}
+
+/// Every earlier data set is in doubt, but only some show a mistake.
+fn trace_in(earlier: &Dataset) -> Option<String> {
+    Some(earlier.doubt().unwrap()).filter(|it| !it.starts_with("may have"))
 }
 
 #[test]
@@ -306,7 +308,7 @@ fn a_word_is_taken_for_a_role_only_if_it_is_written_as_the_template_writes_roles
         let source = folder.write("chat.jsonl", format!("{record}\n").repeat(ROWS));
         let chat_template = Some(folder.write("roles.jinja", template));
         let recipe = Recipe { chat_template, ..folder.recipe("chat", source, Vocabulary::Size(256)) };
-        as_of_an_earlier_release(&folder.prepare(&recipe).unwrap()).doubt()
+        trace_in(&as_of_an_earlier_release(&folder.prepare(&recipe).unwrap()))
     };
     let words = "|model|size| <b>model: <i>model</i> A model. You are an assistant.";
     for opening in ["<|ROLE|>", "<|im_start|>ROLE:", "<|start_header_id|>ROLE<|end_header_id|>"] {
@@ -388,16 +390,26 @@ fn a_time_in_a_conversation_from_parquet_is_refused() {
 
 /// `1e2aad9c` made these very tokens of one part and its unfinished copy in `_temporary`.
 #[test]
-#[should_panic(expected = "there is no warning")]
 fn a_job_warns_of_rows_that_an_earlier_release_took_from_a_working_folder() {
     let folder = Folder::new();
     let part = String::from_iter((0..50).map(|it| format!("{}\n", json!({"text": format!("Row {it}")}))));
     let source = folder.write("parts.jsonl", part.repeat(2));
     let data = folder.prepare(&folder.recipe("text", source, Vocabulary::Size(256))).unwrap();
-    let path = data.path().join("dataset.json");
-    let mut manifest: serde_json::Map<String, Value> =
-        serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
-    manifest.remove("named_tokens");
-    fs::write(path, json!(manifest).to_string()).unwrap();
-    assert!(Dataset::open(data.path()).unwrap().doubt().is_some(), "there is no warning");
+    assert!(as_of_an_earlier_release(&data).doubt().unwrap().contains("not the corpus in its source text"));
+}
+
+#[test]
+fn a_source_is_in_doubt_until_it_has_been_prepared_again() {
+    let folder = Folder::new();
+    let text = folder.text_with_named_tokens();
+    let new = folder.prepare(&text).unwrap();
+    let path = new.path().join("dataset.json");
+    let manifest = fs::read_to_string(&path).unwrap();
+    fs::write(&path, manifest.replace("\"preparer\"", "\"unknown\"")).unwrap();
+    let earlier = Dataset::open(new.path()).unwrap();
+    assert_eq!(earlier.digest(), new.digest());
+    let extended = folder.prepare(&folder.chat_added_to(earlier)).unwrap();
+    assert!(extended.doubt().unwrap().contains("in its source text"));
+    assert!(as_of_an_earlier_release(&extended).doubt().unwrap().contains("conversations with missing text"));
+    assert_eq!(prepare(new.path(), &text, &|_| ()).unwrap().doubt(), None);
 }

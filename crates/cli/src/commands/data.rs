@@ -141,6 +141,9 @@ fn describe(data: &Dataset, output: Output) -> Outcome {
     if let Some(token) = &data.special_tokens().end_of_text {
         text += &format!("\n  documents end with {} (token {})", token.text, token.id);
     }
+    if let Some(doubt) = data.doubt() {
+        output.note(format_args!("warning: an earlier release prepared the data set, and it {doubt}"));
+    }
     let mut sources = serde_json::Map::new();
     for (source, name) in data.source_names().into_iter().enumerate() {
         let (train, heldout) = (data.train_tokens(source), data.heldout_tokens(source));

@@ -192,7 +192,9 @@ fn of_sharegpt<'t>(message: &Value<'t>) -> Result<Value<'t>, String> {
                 Value::List(functions) => functions,
                 function @ Value::Map(_) => [function].into(),
                 _ => {
-                    return Err(r#"has a "function_call" whose value is not JSON; repair or remove it"#.into());
+                    return Err(
+                        r#"has a "function_call" whose value is not JSON; repair or remove it"#.into()
+                    );
                 }
             };
             let calls = Value::List(functions.iter().map(as_tool).collect());

@@ -73,6 +73,10 @@ pub(super) fn admit(
     if view.is_some_and(|view| view.saved_step == 0) {
         job.spec.check_has_its_folder(job.vocab, data.opener())?;
     }
+    // During a rolling upgrade all data is in doubt, and a warning that some host cannot read must not keep jobs out.
+    if leader.hosts().iter().any(|host| host.protocol.is_some_and(|protocol| protocol < 16)) {
+        job.spec.data.doubt = None;
+    }
     check_fits(leader, &job, view)?;
     add_second_copy(leader, &mut job);
     let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
