@@ -413,3 +413,21 @@ fn a_source_is_in_doubt_until_it_has_been_prepared_again() {
     assert!(as_of_an_earlier_release(&extended).doubt().unwrap().contains("conversations with missing text"));
     assert_eq!(prepare(new.path(), &text, &|_| ()).unwrap().doubt(), None);
 }
+
+#[test]
+fn the_tokenizer_of_a_data_set_comes_with_its_special_tokens() {
+    let folder = Folder::new();
+    let text = folder.text_with_named_tokens();
+    let data = folder.prepare(&text).unwrap();
+    let of_data = Vocabulary::File(data.path().into());
+    let again =
+        folder.prepare(&Recipe { vocabulary: of_data.clone(), separator: None, ..text.clone() }).unwrap();
+    assert_eq!(again.digest(), data.digest());
+    let chat = folder.chat_added_to(data);
+    let wanted =
+        folder.prepare(&Recipe { vocabulary: text.vocabulary, separator: text.separator, ..chat.clone() });
+    assert_eq!(
+        folder.prepare(&Recipe { vocabulary: of_data, ..chat }).unwrap().digest(),
+        wanted.unwrap().digest()
+    );
+}

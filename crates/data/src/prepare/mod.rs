@@ -41,7 +41,6 @@ use self::files::{Format, InputFile, OnRead};
 use self::pieces::Pieces;
 use self::source::Source;
 use self::tokenizer::Tokenizer;
-use crate::pretrained::Pretrained;
 use crate::s3::Upload;
 use crate::{DataError, Dataset, DatasetWriter, decoded, is_s3, writer};
 
@@ -281,9 +280,12 @@ fn choose_tokenizer(
     let tokenized =
         sources.iter().filter(|source| matches!(source, Source::Tokens(_) | Source::TokenRows(_))).count();
     match recipe.vocabulary {
-        Vocabulary::File(ref path) | Vocabulary::FileWithoutToolUse(ref path) => {
-            Tokenizer::load(Pretrained::read(path)?, separator, chat_template)
-        }
+        Vocabulary::File(ref path) | Vocabulary::FileWithoutToolUse(ref path) => Tokenizer::read(
+            path,
+            separator,
+            chat_template,
+            sources.iter().any(|it| matches!(it, Source::Chat(_))),
+        ),
         Vocabulary::Dataset(ref old) => {
             Tokenizer::of_dataset(old, separator, chat_template, tokenized == sources.len())
         }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -18,6 +19,7 @@ use tokenizers_trainer::pre_tokenizers::byte_level::ByteLevel;
 use tokenizers_trainer::pre_tokenizers::whitespace::WhitespaceSplit;
 
 use super::pieces::{DOCUMENT_MARK, Piece};
+use crate::manifest::MANIFEST_FILE;
 use crate::pretrained::Pretrained;
 use crate::special_tokens::{END_OF_TEXT_SPELLINGS, added_token};
 use crate::{DataError, Dataset, SpecialTokens, Token, VOCAB_MAX};
@@ -203,17 +205,7 @@ impl Tokenizer {
                 "has tokens and no tokenizer, so only token files can be added",
             ));
         }
-        let mut tokens = special.other_tokens.clone();
-        let named = [("bos_token", special.bos_token.as_deref()), ("eos_token", special.eos_token())];
-        tokens.extend(named.into_iter().filter_map(|(name, text)| Some((name.into(), text?.into()))));
-        let SpecialTokens { end_of_text, chat_template: own_template, tool_use_template, .. } = special;
-        let files = Pretrained {
-            path: old.path().into(),
-            json,
-            tokens: named_tokens.clone().unwrap_or(tokens),
-            chat_template: own_template,
-            tool_use_template,
-        };
+        let (files, end_of_text) = (files_of(old, json), special.end_of_text);
         let separator = separator.or(end_of_text.as_ref().map(|token| &*token.text)).unwrap_or(NEWLINE);
         let loaded = Self::load(files, Some(separator), chat_template)?;
         if loaded.special_tokens.end_of_text != end_of_text {
@@ -223,6 +215,26 @@ impl Tokenizer {
             ));
         }
         Ok(Self { vocab, named_tokens, ..loaded })
+    }
+
+    /// That of `--tokenizer`. In a data set's folder only the manifest names the special tokens and the template.
+    pub fn read(
+        path: &Path,
+        separator: Option<&str>,
+        chat_template: Option<String>,
+        has_chat: bool,
+    ) -> Result<Self, DataError> {
+        let files = Pretrained::read(path)?;
+        let data = files
+            .path
+            .parent()
+            .filter(|it| it.join(MANIFEST_FILE).is_file())
+            .and_then(|it| Dataset::open(it).ok());
+        let Some(data) = data.filter(|it| it.tokenizer_json().is_ok_and(|json| json == files.json)) else {
+            return Self::load(files, separator, chat_template);
+        };
+        let separator = separator.or(data.special_tokens().end_of_text.as_ref().map(|token| &*token.text));
+        Self::load(if has_chat { files_of(&data, files.json) } else { files }, separator, chat_template)
     }
 
     /// Fails if the template uses a token whose name `old` may have lost, because an earlier release prepared it from text alone.
@@ -307,6 +319,21 @@ impl Tokenizer {
         let mut model = tokenizers_trainer::Tokenizer::from_bytes(&self.json).map_err(cannot_encode)?;
         model.with_padding(None).with_truncation(None).map_err(cannot_encode)?;
         Ok(OffsetTokenizer(Some(model)))
+    }
+}
+
+/// What a model's folder would say of the tokenizer of `data`.
+fn files_of(data: &Dataset, json: Vec<u8>) -> Pretrained {
+    let special = data.special_tokens();
+    let mut tokens = special.other_tokens.clone();
+    let named = [("bos_token", special.bos_token.as_deref()), ("eos_token", special.eos_token())];
+    tokens.extend(named.into_iter().filter_map(|(name, text)| Some((name.into(), text?.into()))));
+    Pretrained {
+        path: data.path().into(),
+        json,
+        tokens: data.named_tokens().cloned().unwrap_or(tokens),
+        chat_template: special.chat_template.clone(),
+        tool_use_template: special.tool_use_template.clone(),
     }
 }
 
