@@ -12,6 +12,8 @@
 | Slurm | With cgroups it signals only a step's first process. | The guide says to `exec` in a batch script. |
 
 Since a host without a leader now waits for all of its notice, `cluster down` no longer stops hosts with one. It cancels Ray's tasks, which then kill their hosts, and sends Slurm's SIGINT first.
+On one machine `cluster down` also kills hosts directly, so no test sees this. The driver was run by hand instead, and at first its host lived on: that Ray had been started with `&`, so its workers ignored SIGINT
+and with it the cancellation. The task now installs Python's handler.
 
 **Tests.** `a_host_takes_the_draining_of_its_ray_node_for_a_notice`, and `test_a_leader_has_time_to_stop_and_a_spot_pod_fits_its_nodes_shutdown_and_disk`.
 

@@ -35,6 +35,8 @@ def host(argv, log, cpus):
     node_id = ray.get_runtime_context().get_node_id()
     resources = next(node["Resources"] for node in ray.nodes() if node["NodeID"] == node_id)
     share = {"TRIMTAB_MEMORY_BYTES": str(int(resources.get("memory", 0) * cpus / resources["CPU"]))}
+    # Ray cancels a task through this handler, which a Ray that a script has started in the background lacks.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
     with open(log, "ab") as output:
         # The pipe closes when this worker ends, which is the host's notice. Ray kills a worker's children and its process
         # group, so the host is a grandchild in a session of its own.
