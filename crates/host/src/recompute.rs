@@ -136,6 +136,9 @@ async fn in_a_process(starter: &Starter, listener: &MeshListener, request: Reque
 
 /// The work itself, in the job's process.
 pub(crate) async fn compute(host: &Host, request: &Request) -> Answer {
+    if !request.split_layers.is_empty() {
+        return Err("it no longer computes as release 1e2aad9c did".into());
+    }
     let probe = trimtab_protocol::data_probe::Request {
         job: request.job.clone(),
         data_roots: request.data_roots.clone(),
@@ -196,7 +199,7 @@ async fn compute_with(
 /// The hashes of this host's chunks after the request's last step, computed from the saved step `before` it.
 async fn chunk_hashes(
     engine: Arc<dyn Engine>,
-    Request { job, data_roots, last_step, team, mut split_layers, .. }: Request,
+    Request { job, data_roots, last_step, team, .. }: Request,
     communicator: Communicator,
     compute: Compute,
     before: Option<Checkpoint>,
@@ -209,7 +212,6 @@ async fn chunk_hashes(
         None => Trainer::alone(engine, job, data, compute, before).await?,
     };
     loop {
-        trainer.split_bounds(split_layers.remove(&(trainer.last_step() + 1)).unwrap_or_default());
         let output = trainer.step().await?;
         if output.step >= last_step {
             return Ok(output.chunks.iter().map(|(index, _, hash)| (*index, *hash)).collect());

@@ -31,6 +31,7 @@ pub struct Request {
     /// The memory that the job is estimated to need on this host.
     pub memory_bytes: u64,
     pub team: Option<Team>,
+    /// Only a leader of protocol 15 fills it in, and such a request is refused.
     #[serde(with = "Since::<WHOLE_BOUNDS_PROTOCOL>")]
     pub split_layers: SplitLayers,
 }
@@ -38,7 +39,7 @@ pub struct Request {
 /// Before this protocol, a layer with several hosts counted its shared experts apart in the gradients' bounds.
 pub const WHOLE_BOUNDS_PROTOCOL: u32 = 15;
 
-/// By step and layer, the microbatches that are to be computed in that way.
+/// By step and layer, the microbatches that were to be computed in that way.
 pub type SplitLayers = BTreeMap<u64, BTreeMap<usize, Range<usize>>>;
 
 /// One host's place among those that compute together. Only rank 0 answers with the digest.

@@ -1,7 +1,6 @@
 //! What stays the same on one host throughout a step. Only the holders change within a generation.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::sync::Semaphore;
@@ -34,8 +33,6 @@ pub(crate) struct Context {
     /// What is left of [`Placement::spare_bytes`].
     pub spare_kib: Arc<Semaphore>,
     pub keeper: Option<Keeper>,
-    /// See [`Trainer::split_bounds`](crate::Trainer::split_bounds).
-    pub split_layers: BTreeMap<usize, Range<usize>>,
 }
 
 impl Context {

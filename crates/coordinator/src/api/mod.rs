@@ -16,7 +16,6 @@ pub(crate) mod reading;
 mod recompute;
 mod segment_cache;
 pub(crate) mod sequencer;
-mod split_bounds;
 mod steps;
 mod users;
 pub(crate) mod verify;

@@ -11,16 +11,17 @@ use std::sync::{Arc, Weak};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::files::Peer;
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_job::Job;
 use trimtab_job::placement::{MemoryNeed, Placement, footprint};
 use trimtab_numerics::NUMERICS_VERSION;
-use trimtab_protocol::recompute::{Answer, Request, SplitLayers, Team, WHOLE_BOUNDS_PROTOCOL, ask};
+use trimtab_protocol::recompute::{Answer, Request, Team, WHOLE_BOUNDS_PROTOCOL, ask};
 
 use crate::api::reading::{SavedStep, garbled};
-use crate::api::split_bounds::{Search, Suspects};
 use crate::api::verify::is_inherited;
 use crate::error::LeaderError;
 use crate::state::jobs::assign::{mesh_id, sources_by_rank};
@@ -80,26 +81,17 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
         last_step,
         memory_bytes,
         team: None,
-        split_layers: SplitLayers::new(),
+        split_layers: Default::default(),
     };
-    let digest = on_any_hosts(saved, request.clone()).await?;
-    if digest != manifest.digest() && has_side_work(&request.job) {
-        let search = async {
-            let suspects = suspects(saved, saved_step).await.map_err(|error| error.to_string())?;
-            let compute = |split_layers| on_any_hosts(saved, Request { split_layers, ..request.clone() });
-            let (microbatches, digests) =
-                (request.job.batch_layout().microbatches, [manifest.digest(), digest]);
-            Search::new(suspects, microbatches, digests, compute).finds_saved_digest().await
-        };
-        let in_doubt = |why| {
-            format!(
-                "it gives the digest {digest}, but release 1e2aad9c may have computed it in other ways, which could not all \
-                 be tried on hosts of this release: {why}"
-            )
-        };
-        if search.await.map_err(in_doubt)? {
-            return Ok(manifest.digest());
-        }
+    let digest = on_any_hosts(saved, request).await?;
+    if digest != manifest.digest()
+        && has_side_work(saved.job())
+        && may_have_split_bounds(saved, saved_step).await.map_err(|error| error.to_string())?
+    {
+        return Err(format!(
+            "it gives the digest {digest}, but it was saved before release 0.2.0, when a model with a shared expert \
+             could get other bits on several hosts than on one"
+        ));
     }
     Ok(digest)
 }
@@ -115,18 +107,31 @@ fn has_side_work(job: &Job) -> bool {
     !job.runs_code() && job.spec.model.shared_experts > 0
 }
 
-/// Where release 1e2aad9c may have split the bounds in the steps after `saved_step`.
-async fn suspects(saved: &SavedStep, saved_step: u64) -> Result<Suspects, LeaderError> {
-    let (manifest, mut suspects) = (saved.manifest(), Suspects::default());
-    let mut step = saved_step;
+/// Whether a step had several hosts before [`WHOLE_BOUNDS_PROTOCOL`], for all that its record shows.
+fn may_be_split(record: &[u8]) -> serde_json::Result<bool> {
+    #[derive(Deserialize)]
+    struct Record {
+        #[serde(default)]
+        host_speed: BTreeMap<String, IgnoredAny>,
+        /// Every record has it since release 0.2.0. Nothing tells those of the two releases before it apart.
+        inherited_load: Option<IgnoredAny>,
+    }
+    serde_json::from_slice(record).map(|it: Record| it.inherited_load.is_none() && it.host_speed.len() != 1)
+}
+
+/// The same for any of the steps after `saved_step`.
+async fn may_have_split_bounds(saved: &SavedStep, saved_step: u64) -> Result<bool, LeaderError> {
+    let (manifest, mut step) = (saved.manifest(), saved_step);
     while step < manifest.step {
         for entry in saved.entries_up_to(&manifest.records, step + 1, (manifest.step - step) as usize).await?
         {
             step += 1;
-            suspects.note(&serde_json::from_slice(&entry).map_err(|error| garbled(step, error))?);
+            if may_be_split(&entry).map_err(|error| garbled(step, error))? {
+                return Ok(true);
+            }
         }
     }
-    Ok(suspects)
+    Ok(false)
 }
 
 async fn on_any_hosts(saved: &SavedStep, request: Request) -> Answer {
@@ -217,8 +222,7 @@ fn candidates<'a>(
     let mut sessions =
         Vec::from_iter(trusted.filter_map(|(_, host)| host.session.as_ref()).filter(|session| {
             let may_run = is_idle(session) && session.info.python.refusal(&request.job).is_none();
-            let can_split = session.protocol >= WHOLE_BOUNDS_PROTOCOL;
-            (may_run || !request.job.runs_code()) && (can_split || request.split_layers.is_empty())
+            may_run || !request.job.runs_code()
         }));
     sessions.retain(|session| session.can_read(&request.job));
     sessions.sort_by_key(|Session { info, generation, .. }| {
@@ -231,4 +235,19 @@ fn candidates<'a>(
         )
     });
     sessions.into_iter()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_earlier_step_of_several_hosts_is_in_doubt() {
+        let host_speed = [("a".into(), 1.0), ("b".into(), 1.0)].into();
+        let todays =
+            serde_json::to_vec(&trimtab_job::StepRecord { host_speed, ..Default::default() }).unwrap();
+        assert!(!may_be_split(&todays).unwrap());
+        assert!(may_be_split(br#"{"host_speed": {"a": 1.0, "b": 1.0}}"#).unwrap());
+        assert!(!may_be_split(br#"{"host_speed": {"a": 1.0}}"#).unwrap());
+    }
 }

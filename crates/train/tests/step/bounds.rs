@@ -48,14 +48,3 @@ async fn redone_steps_are_alike_on_any_hosts_stages_and_memory() {
         }
     }
 }
-
-#[tokio::test]
-async fn split_bounds_are_larger_and_leave_the_first_sums_alone() {
-    let fixture = Fixture::new(&[REFINEMENT, MIXED_CHUNKS]);
-    let mut cluster = fixture.start(1, 0, None).await;
-    cluster.trainers[0].split_bounds([(1, 0..usize::MAX)].into());
-    let (whole, split) = (attempts(fixture.start(1, 0, None).await).await, attempts(cluster).await);
-    let pairs = Vec::from_iter(whole.range(..(1, 1, 0)).map(|(at, it)| (&it.0, &split[at].0)));
-    assert!(pairs.iter().all(|(whole, split)| whole.sums == split.sums && whole.bound <= split.bound));
-    assert!(pairs.iter().any(|(whole, split)| whole.bound < split.bound));
-}
