@@ -4,6 +4,7 @@ import base64
 import shutil
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 import helm_python
@@ -172,3 +173,11 @@ def run_pool(folder):
 
 if __name__ == "__main__":
     run_pool(Path(sys.argv[1]))
+
+
+def test_the_package_the_chart_and_the_changelog_have_the_version_of_the_program():
+    version = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]["version"]
+    package = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+    chart = yaml.safe_load((CHART / "Chart.yaml").read_text())
+    assert package["version"] == chart["version"] == chart["appVersion"] == version
+    assert f"\n| {version} |" in (ROOT / "CHANGELOG.md").read_text()
