@@ -32,12 +32,25 @@ Two further ways to blame a host needed their own fixes:
 
 ## Results
 
-In the simulator, a pause of everything for 4.5 s used to cost the term or the generation. Pauses of 2 to 30 s now cost neither, with 48 seeds.
+In the simulator, a pause of everything for 4.5 s used to cost the term or the generation. Pauses of 2 to 30 s now cost neither, with 48 seeds, of which the test keeps 16.
+
+Twelve of the fragile end-to-end tests ran twice each on four crowded cores, stopped for 40% of the time and for up to 7 s at once. Both programs got the same seeds for the pauses.
+The later runs also have tests that repeat a request after a 503, and that wait while a job advances.
+
+| Failures | Before | After |
+|---|---|---|
+| Every pause stops all processes | 6 of 24 | 1 of 24 |
+| Half of the pauses stop a random half | 6 of 24 | 3 of 24 |
+| The same, on a random part of the whole suite | 13 of 226, in an earlier study | 2 of 196 |
+| ST5, on real processes | Lost a step, in one run | Held, in one run |
+
+**The one that still fails when everything is paused** is `spot_hosts_have_no_vote_and_let_either_of_two_stable_hosts_go_on`. One of two voters is dead, and either can confirm a revision alone.
+The leader cannot tell a pause of the whole pool from its own, during which the absent voter may have followed another server, whose lease an old store would hide. So it waits for that voter. Trusting the store there would break the fault model.
 
 ## What failed, and what it costs
 
 - The first `timeout` was an async function around another. Each held a copy of the work, and the compiler gave up on the depth of the fork's handler. The work is now boxed.
-- A simulated leader that stood still for 3.6 to 5 s, six times, set no host aside even before the change, with 16 seeds and lengths. So that test was dropped for one of the state alone.
+- A simulated leader that stood still six times for 3.6 to 5 s set no host aside even before the change, in 16 runs. So that test was dropped for one of the state alone.
 - A wait wakes up to eight times, or once a second. A process that was stopped notices a dead peer up to one limit after it wakes, and not at once. One that keeps stopping is slower to take over a lease.
 - Calls to the metadata store keep their real timeouts. They blame nobody, and are repeated.
 - A pause of only some processes is a real fault to the others. Tests that demand a run without any recovery still fail under such pauses, and were not weakened.
