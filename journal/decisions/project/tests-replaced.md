@@ -856,3 +856,43 @@ It did not see those answers.
 | Other expected failures lost only their marks, several tests gained assertions, and others follow renamed fields, protocol 16 and format 2. | These are accepted, since none checks less than it did. |
 
 No reviewer has seen one later change. `a_job_that_logs_most_assignments_and_seldom_saves_fits` passed the 240 s of one command on a crowded machine, and now waits for each step in turn. Its job and its assertion are the same.
+
+## Changes for 0.2.0
+
+An independent reviewer, a model, who wrote none of them, read the changes to existing tests from `de0f388e` to `b2bb9b3e`. It built nothing and ran no test.
+These **objections stood** at that commit.
+
+| Test | Its weakness | What would be as strict |
+|---|---|---|
+| `a_running_job_hands_over_a_state_whose_bytes_alone_just_fit_the_notice` is no longer expected to fail. | It passes because its hosts now outlive the 25 s, and nothing kills them. The old case was not wrong, and a machine that goes on time still loses that job. | The same body with `take_back`, as an expected failure with its known issue. |
+| `hosts_outstay_a_notice_that_is_far_too_short_and_send_nothing_twice`, which is new | Its bound of 40 s for the exits failed at 46.7 s, and became one of 30 s for the saved step. Copies of other steps were blamed without a trace, though the job keeps none. Nothing bounds what is sent after the step is safe. | A trace that shows the first bound to be wrong, or that bound as an expected failure. |
+| `one_users_reads_of_the_queue_hold_up_none_of_anothers_requests` | A refusal or a closed connection counts as ada's answer. The old test needed her requests to succeed. | Only rounds in which she is served count. |
+| `a_job_goes_on_in_a_new_pool_from_its_archive` and `a_kept_step_is_archived_even_if_fewer_steps_are_to_be_kept_by_then`, both unchanged | The new copy after 20 s ends their waits for an index, so neither shows any longer that a kept step causes a copy. | The first waits for three indices, since the timed copy and the leader's check give at most two. The second begins with an earlier step in the archive. |
+
+These are **weaker, and accepted** as the stated cost of a decision. None of the first two was a wrong test.
+
+| Change | Verdict |
+|---|---|
+| `verify` must give `not_recomputed` for two jobs of `1e2aad9c`, and four tests of the search for split bounds are gone. | They went with [the search](../../bugs/upgrades/tl10-tl11-verify-and-split-bounds.md). The new assertion names the jobs and the reason, and still allows no problem. But a wrong step of `79db17ff` with a shared expert on several hosts now gets no verdict. The manual says so, and the changelog does not. |
+| `a_job_outlasts_the_sweep_of_a_server_of_14289529` became a test of stored spares. | [That protection is gone](../../bugs/archive/e5-an-earlier-server-sweeps-a-job.md), and the changelog gives the upgrade step. The new test is as strict about what is already stored. |
+| `a_token_chunk_and_a_thread_hold_what_the_planner_expects` | The old test was wrong, since one estimate serves all instructions. Every path is now measured with the same 15%, but only the one that holds most bounds the estimate for a thread from above. |
+| Raw requests are repeated after a 503. | The API tells clients to, and the expected statuses are unchanged. The defects of tickets and of unread downloads gave 429, which still fails. A server that gave 503 for them would now pass, since it drops both after 30 s. |
+| `a_job_that_is_deleted_while_its_hosts_are_away_is_archived_when_they_return` compares the folder's files, where it demanded no folder. | The old assertion became wrong with the timed copy. The new one still shows that nothing is archived after the forced deletion, but says nothing of the time before it. |
+
+All others are **as strict.** Most only follow a new field or lose the mark of an expected failure. These needed a judgement.
+
+| Change | Why it is accepted |
+|---|---|
+| `await_status` gives up only when a job saves no step for 240 s. | The old waits measured speed, which no promise covers. The jobs are finite, the conditions are the same, and a hang fails as soon after the last save as it did after the start. |
+| The test of one user's reads became two. | The old one raced two speeds. The queue, the 300 reads and the 11 steps are the same, and each planted bug is reported to fail one of the two. |
+| Scripted notices and the nemesis of departures use `take_back`. | It kills a host when the host used to end itself. The other nemesis kills its hosts before their notice ends. No seed or limit has changed. |
+| A host without a leader stays for its whole notice, and ignores further SIGTERMs. | The old tests demanded the faults. The new ones check both that it stays and that it ends. |
+| The simulator's clean runs are played when first needed. | Their checks are the same, their thread has no planted bug, and a new test plays all of them. |
+| Templates print the contents, records have the key `body`, and every earlier data set is in doubt. | The old inputs are now refused or read correctly. The new assertions are as exact. |
+
+**`test.sh`.** Every command of the old script is still run, and those of the fault tests have the same arguments and seeds. The filters of nextest divide all packages between them, doc tests have a step, no example or bench has a test,
+and nothing is retried. With stubs for the 20 steps, a failure of any one, in a command that was not its last, failed the script.
+
+- One objection stood. If bash has job control on, `setsid` forks and returns at once, and every step passes. `setsid --wait` cured that with the stubs.
+- `faults` and `audit` have six cores to themselves, so they no longer meet the chance load of other tests. Their own load is unchanged.
+- On 32 cores, the cases of the known issues get six in place of eight, since they take a quarter of what is left.
