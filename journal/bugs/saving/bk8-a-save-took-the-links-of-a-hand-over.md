@@ -57,7 +57,9 @@ One that waits only for further copies is still let go before its notice ends. T
 **This does not make the hand-over faster.** A machine that really vanishes after 25 s still loses that test's job, as any link loses what it cannot carry.
 So that no other test gained time by the change, they now use the simulator's `take_back`, which kills the host in the moment in which its notice ends.
 
-**Tests.** That one, `hosts_outstay_a_notice_that_is_far_too_short_and_send_nothing_twice`, `a_host_outstays_its_notice_until_another_has_room_for_its_last_copies` and
+That test does too, so it is still expected to fail, and the known issues state the limit.
+
+**Tests.** `hosts_outstay_a_notice_that_is_far_too_short_and_send_nothing_twice`, `a_host_outstays_its_notice_until_another_has_room_for_its_last_copies` and
 `a_server_that_is_away_for_most_of_a_notice_costs_no_hand_over`.
 
 **Cost.** A host whose last copies fit nowhere, or whose disk hangs, stays until it is killed, also if it was only to restart. Its log says so. Hosts that are stopped after the last server take their whole notice.

@@ -869,6 +869,14 @@ These **objections stood** at that commit.
 | `one_users_reads_of_the_queue_hold_up_none_of_anothers_requests` | A refusal or a closed connection counts as ada's answer. The old test needed her requests to succeed. | Only rounds in which she is served count. |
 | `a_job_goes_on_in_a_new_pool_from_its_archive` and `a_kept_step_is_archived_even_if_fewer_steps_are_to_be_kept_by_then`, both unchanged | The new copy after 20 s ends their waits for an index, so neither shows any longer that a kept step causes a copy. | The first waits for three indices, since the timed copy and the leader's check give at most two. The second begins with an earlier step in the archive. |
 
+They were then answered as follows.
+
+- The first is an expected failure again, with `take_back` and its known issue.
+- A listing of the disks at the exit showed that the bound of 40 s was wrong. The step before the saved one is handed over too, since `verify` needs it, and each of the four shards arrived once. Their bytes alone take 40 s on two links.
+  The exits took 46.0 and 46.6 s, and are now bounded by 60 s, which one repeated shard would pass.
+- Only rounds in which ada is served count, and the first test of the archive waits for three indices.
+- An earlier step in the archive would not have helped the second, since a leader's first check then copies the job anyway. It now demands the index as soon as that check has ended, which is at once if no step is due.
+
 These are **weaker, and accepted** as the stated cost of a decision. None of the first two was a wrong test.
 
 | Change | Verdict |

@@ -109,7 +109,10 @@ fn a_kept_step_is_archived_even_if_fewer_steps_are_to_be_kept_by_then() {
 
     // The archive had no turn before the change, as if it had been out of reach.
     workspace.run("cluster up --dir pool --hosts 2 --archive archive");
-    wait_until("an index", || has_index(&workspace, "long", step));
+    // The leader's first check ends at once if no step is due, and so before the timed copy.
+    let log = workspace.path("pool/logs/s0.log");
+    wait_until("the check", || fs::read_to_string(&log).unwrap().contains("checked the archive"));
+    assert!(has_index(&workspace, "long", step));
     workspace.ask("restore long --id again");
     pause_after(&workspace, "again", step + 2);
     workspace.ask(&format!("export again kept --step {}", step / 4 * 4));

@@ -148,7 +148,8 @@ fn a_job_goes_on_in_a_new_pool_from_its_archive() {
     let job = "job.toml --set steps=20000 --set save.keep_every=5 --set balance.capacity_factor=1.0 --set balance.overflow=drop";
     workspace.run("cluster up --dir old --hosts 3 --archive archive");
     workspace.run(&format!("submit {job} --id moved --no-wait --dir old"));
-    wait_until("a kept step to be archived unasked", || !indices(&workspace, "moved").is_empty());
+    // The first timed copy and the leader's check account for two at most.
+    wait_until("a kept step to be archived unasked", || indices(&workspace, "moved").len() >= 3);
     workspace.run("pause moved --dir old");
     workspace.run("archive moved --dir old");
     let before = ["steps", "drops"].map(|command| workspace.run(&format!("{command} moved --dir old")));
