@@ -6,7 +6,7 @@
 
 **Cause.** A [refused namesake](a-host-with-a-live-hosts-id.md) calls again for ever, and the leader keeps whichever process has the session.
 
-**Fix.** A host's greeting says whether it has come with an empty disk. If it then takes an id that the pool knew, it only stands in. A namesake with files takes the place back during the next ten minutes, and at any
+**The first fix.** A host's greeting says whether it has come with an empty disk. If it then takes an id that the pool knew, it only stands in. A namesake with files takes the place back during the next ten minutes, and at any
 later time at which a job lacks a file. To the pool that is a restart of the host. The one with files never stands in, so the two cannot take turns.
 
 | Option | Verdict |
@@ -15,8 +15,21 @@ later time at which a job lacks a file. To the pool that is a restart of the hos
 | The leader remembers the earlier address | A new leader knows none, and the host may return on another port. |
 | The disk with more files wins | A stale disk would displace a live host that has fewer and newer ones. |
 | Any disk with files displaces one that came empty | A machine that returns after a week would displace its replacement, with the only copies of a job that keeps one. |
-| **The same, but only at first or while files are lost** | Chosen, and the only one built. |
+| **The same, but only at first or while files are lost** | It was built first, and was wrong. |
 
-**What remains.** A new leader keeps the first to call if both have been in the pool, as it does with a copy of a host's folder. The other's log names the address to stop.
+## The first fix lost steps too
 
-**Test.** `a_host_that_has_paused_gets_its_place_back_from_a_refused_namesake`.
+An independent checker, a model, replaced a stable machine, let the job train on, and brought the old machine back just as the spot hosts went. The old one displaced its replacement, which had the only stable copy of the saved step,
+and the replacement was refused for good. We had assumed that a replacement has no newer steps for ten minutes. It has them after a second.
+
+The leader cannot know what a refused process has, so no rule that picks one winner is safe. The rule in `state/namesakes.rs` now has two parts.
+
+- A process that came empty gives way only until any job saves a step.
+- While a job lacks files, any process with files gets the place once the present one has had its turn, and repair copies what it has. This also serves a new leader, which keeps whichever calls first.
+
+To drop the first part would be simpler and lose nothing, but a paused host would then stay out behind a mistake that was already refused.
+To send a listing with each greeting would pick the right process at once, but needs a new message, and turns anyway if each has the last copies of another job.
+
+**Cost.** If a job's files are really gone and two processes have one id, each change of turn restarts the jobs on that host. Turns therefore double from two seconds to ten minutes.
+
+**Tests.** `a_host_that_has_paused_gets_its_place_back_from_a_refused_namesake` and `a_replaced_machine_that_returns_takes_no_later_step_away`.

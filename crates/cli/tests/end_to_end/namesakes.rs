@@ -1,4 +1,4 @@
-//! A process that has a host's id, but not its files, does not take that host's place.
+//! A process that has a host's id, but not its files, does not keep that host's files from the pool.
 
 use std::fs;
 use std::thread::sleep;
@@ -6,14 +6,10 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use crate::support::{Workspace, reserved_port, signal, wait_until};
+use crate::support::{Process, Workspace, reserved_port, signal, wait_until};
 
-#[test]
-fn a_host_that_has_paused_gets_its_place_back_from_a_refused_namesake() {
-    let workspace = Workspace::new();
-    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
-    workspace.run("submit job.toml --dir pool --set steps=2");
-    let host = workspace.process("pool", "h0");
+/// A process like `host`, with an empty folder and another port.
+fn namesake_of(host: &Process, workspace: &Workspace) -> Process {
     let mut namesake = host.clone();
     (namesake.id, namesake.address) = ("namesake".into(), format!("127.0.0.1:{}", reserved_port()));
     let [folder, live] = ["namesake", "live"].map(|name| workspace.path(name).display().to_string());
@@ -22,23 +18,63 @@ fn a_host_that_has_paused_gets_its_place_back_from_a_refused_namesake() {
         let index = host.argv.iter().position(|word| word == flag).unwrap();
         namesake.argv[index + 1].clone_from(value);
     }
-    let is_refused = |id: &str| {
-        fs::read_to_string(workspace.path(&format!("pool/logs/{id}.log")))
-            .unwrap()
-            .contains("also calls itself")
-    };
-    let is_shown =
-        |address: &str| workspace.run("hosts --dir pool").iter().any(|it| it["address"] == address);
+    namesake
+}
+
+fn is_refused(workspace: &Workspace, process: &Process) -> bool {
+    let log = fs::read_to_string(workspace.path(&format!("pool/logs/{}.log", process.id))).unwrap();
+    log.contains("also calls itself")
+}
+
+fn is_shown(workspace: &Workspace, process: &Process) -> bool {
+    workspace.run("hosts --dir pool").iter().any(|it| it["address"] == *process.address)
+}
+
+#[test]
+fn a_host_that_has_paused_gets_its_place_back_from_a_refused_namesake() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    workspace.run("submit job.toml --dir pool --set steps=2");
+    let host = workspace.process("pool", "h0");
+    let namesake = namesake_of(&host, &workspace);
     let _running = namesake.start_by_hand(&workspace);
-    wait_until("the namesake's refusal", || is_refused(&namesake.id));
+    wait_until("the namesake's refusal", || is_refused(&workspace, &namesake));
 
     signal(host.pid, Signal::STOP);
     let deadline = Instant::now() + Duration::from_secs(90);
-    while !is_shown(&namesake.address) && Instant::now() < deadline {
+    while !is_shown(&workspace, &namesake) && Instant::now() < deadline {
         sleep(Duration::from_millis(200));
     }
     signal(host.pid, Signal::CONT);
-    wait_until("an answer to the host", || is_refused(&host.id) || is_shown(&host.address));
-    assert!(is_shown(&host.address), "the host with the files is refused");
+    wait_until("an answer to the host", || is_refused(&workspace, &host) || is_shown(&workspace, &host));
+    assert!(is_shown(&workspace, &host), "the host with the files is refused");
     workspace.run("export small --dir pool exported");
+}
+
+#[test]
+fn a_replaced_machine_that_returns_takes_no_later_step_away() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    workspace.run("submit job.toml --dir pool --id before --set steps=2");
+    let [old, partner] = ["h0", "h1"].map(|id| workspace.process("pool", id));
+    let replacement = namesake_of(&old, &workspace);
+    old.kill();
+    let running = replacement.start_by_hand(&workspace);
+    workspace.run("submit job.toml --dir pool --id later --set steps=3");
+
+    let _returned = old.start_by_hand(&workspace);
+    wait_until("an answer to the old machine", || is_refused(&workspace, &old) || is_shown(&workspace, &old));
+    assert!(is_refused(&workspace, &old), "it has displaced its replacement");
+
+    // It gets the place during a pause of the replacement, whose copies have become the last.
+    signal(running.0.id(), Signal::STOP);
+    for file in fs::read_dir(&partner.dir).unwrap().flatten() {
+        let name = file.file_name().into_string().unwrap();
+        if name.starts_with("later.") && name.ends_with(".shard") {
+            let _ = fs::remove_file(file.path());
+        }
+    }
+    wait_until("the old machine to join", || is_shown(&workspace, &old));
+    signal(running.0.id(), Signal::CONT);
+    wait_until("the later step", || workspace.try_run("export later --dir pool exported").status == Some(0));
 }

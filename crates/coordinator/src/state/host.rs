@@ -17,6 +17,7 @@ use crate::state::departures::Notice;
 use crate::state::health::Pulses;
 use crate::state::health::backoff::Backoff;
 use crate::state::jobs::recoveries::STANDSTILL_MIN;
+use crate::state::namesakes::Tenancy;
 use crate::state::readiness::AwaitedRepair;
 use crate::state::{Order, State};
 
@@ -38,8 +39,7 @@ pub(crate) struct HostEntry {
     pub leader_woke_at: Option<Instant>,
     /// How it had introduced itself in that session.
     pub lost_info: Option<HostInfo>,
-    /// When its present process took the place of another, if it came with an empty disk.
-    pub stands_in_since: Option<Instant>,
+    pub tenancy: Tenancy,
     /// Until when the copies that it has sent explain a link that looks slow.
     pub sends_repairs_until: Option<Instant>,
     pub draining: bool,
@@ -151,11 +151,8 @@ impl State {
         self.forgotten.remove(&peer.id);
         let is_spot = session.info.is_spot;
         let is_new = !self.hosts.contains_key(&peer.id);
+        self.note_tenant(&session);
         let host = self.hosts.entry(peer.id.clone()).or_default();
-        let earlier = host.session.as_ref().map(|it| &it.info).or(host.lost_info.as_ref());
-        if earlier.is_none_or(|earlier| earlier.peer.address != peer.address) {
-            host.stands_in_since = (session.came_empty && !is_new).then(Instant::now);
-        }
         (host.session, host.last_rank) = (Some(session), host.last_rank.take().or(last_rank));
         // A new host has no vote until the others have given it one.
         host.is_examined = is_new;

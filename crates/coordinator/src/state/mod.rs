@@ -15,6 +15,7 @@ mod host;
 mod job;
 pub(crate) mod jobs;
 pub(crate) mod lacked;
+mod namesakes;
 mod order;
 mod readiness;
 pub(crate) mod register;

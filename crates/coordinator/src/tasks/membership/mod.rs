@@ -3,8 +3,7 @@
 //! Invariants:
 //! - A host is present exactly while its session is open. A new connection with the same id and address ends the old
 //!   session, so a restart is always noticed. One from another address is welcome only once the old session has ended, since it
-//!   may be another machine, which lacks the host's files. A process that has taken a host's place with an empty disk
-//!   gives it back to one with files, for [`STAND_IN_FOR`] and whenever a job has lost any.
+//!   may be another machine, which lacks the host's files. [`State::namesake`] has the exceptions.
 //! - The store records only which stable hosts exist, which are draining and by what order, and which are forgotten while the register
 //!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
@@ -34,7 +33,7 @@ use trimtab_protocol::{Greeting, Hello, MESSAGE_BYTES_MAX, send_with_beats};
 
 use crate::error::Deposed;
 use crate::state::register::drains::DrainOrder;
-use crate::state::{Event, HostEntry, JobEntry, Session, State, counted_for};
+use crate::state::{Event, HostEntry, Session, State, counted_for};
 use crate::store::TermStore;
 use crate::tasks::term::Term;
 
@@ -42,8 +41,6 @@ const KEY: &str = "hosts";
 /// A new leader stops waiting for hosts once none has connected for this long.
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(3);
 const ARRIVAL_WAIT_MAX: Duration = Duration::from_secs(60);
-/// After this long, a replacement may have steps that the disk which it has replaced lacks.
-const STAND_IN_FOR: Duration = Duration::from_secs(600);
 const NAMESAKE_POLL: Duration = Duration::from_millis(50);
 const REMEMBER_EVERY: Duration = Duration::from_millis(500);
 
@@ -130,7 +127,7 @@ fn greet(term: &Term, numerics: u32, peer: &Peer, is_empty: bool) -> Greeting {
              would differ; run the same version of trimtab on both"
         ));
     }
-    match namesake(&term.state(), peer, is_empty) {
+    match term.state().namesake(peer, is_empty) {
         Some(session) => Err(format!(
             "the host at {} also calls itself {}; stop it, or give each host an --id of its own",
             session.info.peer.address, peer.id
@@ -139,20 +136,11 @@ fn greet(term: &Term, numerics: u32, peer: &Peer, is_empty: bool) -> Greeting {
     }
 }
 
-/// The session of a host that has the same id, and another address, unless it must give way to `peer`.
-fn namesake<'a>(state: &'a State, peer: &Peer, is_empty: bool) -> Option<&'a Session> {
-    let session = state.session(&peer.id).filter(|session| session.info.peer.address != peer.address)?;
-    let lacks_files =
-        |job: &JobEntry| job.live.copies.as_ref().is_some_and(|(copies, _)| copies.lost.is_some());
-    let gives_way = |since: Instant| since.elapsed() < STAND_IN_FOR || state.jobs.values().any(lacks_files);
-    (is_empty || !state.hosts[&peer.id].stands_in_since.is_some_and(gives_way)).then_some(session)
-}
-
-/// Waits until such a host has gone, or has shown that it still runs.
+/// Waits until a host with the same id has gone, or has shown that it still runs.
 async fn await_word_of_namesake(term: &Term, peer: &Peer, is_empty: bool) {
     let began = Some(Instant::now());
     let is_silent =
-        |state: &State| namesake(state, peer, is_empty).is_some() && state.hosts[&peer.id].heard_at <= began;
+        |state: &State| state.namesake(peer, is_empty).is_some() && state.hosts[&peer.id].heard_at <= began;
     while is_silent(&term.state()) {
         sleep(NAMESAKE_POLL).await;
     }

@@ -1,0 +1,62 @@
+//! Decides which of two live processes with one id has the host's place. No I/O.
+//!
+//! Invariants:
+//! - A process with an empty disk never displaces another.
+//! - One that came empty gives way to one with files only until a step is saved, since it may then have what the other lacks.
+//! - While a job lacks files, the two take ever longer turns. Either may have them, and repair copies them meanwhile.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use trimtab_checkpoint::files::Peer;
+
+use crate::state::{Session, State};
+
+const FIRST_TURN: Duration = Duration::from_secs(2);
+const TURN_MAX: Duration = Duration::from_secs(600);
+
+/// How a host's present process came by its place.
+#[derive(Default)]
+pub(crate) struct Tenancy {
+    /// When it took the place from a process at another address, and how long its turn lasts.
+    turn: Option<(Instant, Duration)>,
+    /// The sum of all jobs' saved steps at that time, if it came with an empty disk.
+    stands_in_at: Option<u64>,
+}
+
+impl State {
+    /// Must be called before `session` replaces the host's last.
+    pub(super) fn note_tenant(&mut self, session: &Session) {
+        let peer = &session.info.peer;
+        let Some(host) = self.hosts.get(&peer.id) else { return };
+        let earlier = host.session.as_ref().map(|it| &it.info).or(host.lost_info.as_ref());
+        if earlier.is_some_and(|earlier| earlier.peer.address == peer.address) {
+            return;
+        }
+        let turn = host.tenancy.turn.map_or(FIRST_TURN, |(_, last)| (2 * last).min(TURN_MAX));
+        let stands_in_at = session.came_empty.then(|| self.saved_steps());
+        let tenancy = Tenancy { turn: Some((Instant::now(), turn)), stands_in_at };
+        self.hosts.entry(peer.id.clone()).or_default().tenancy = tenancy;
+    }
+
+    /// The session of a host that has the same id, and another address, unless it must give way to `caller`.
+    pub fn namesake(&self, caller: &Peer, is_empty: bool) -> Option<&Session> {
+        let session =
+            self.session(&caller.id).filter(|session| session.info.peer.address != caller.address)?;
+        let Tenancy { turn, stands_in_at } = self.hosts[&caller.id].tenancy;
+        let has_nothing_new = stands_in_at.is_some_and(|steps| steps == self.saved_steps());
+        let has_had_its_turn = turn.is_none_or(|(began, length)| began.elapsed() >= length);
+        let gives_way = has_nothing_new || has_had_its_turn && self.lacks_files();
+        (is_empty || !gives_way).then_some(session)
+    }
+
+    fn saved_steps(&self) -> u64 {
+        self.jobs.values().map(|job| job.record.saved_step()).fold(0, u64::wrapping_add)
+    }
+
+    fn lacks_files(&self) -> bool {
+        self.jobs
+            .values()
+            .any(|job| job.live.copies.as_ref().is_some_and(|(copies, _)| copies.lost.is_some()))
+    }
+}
