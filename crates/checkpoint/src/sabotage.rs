@@ -107,4 +107,6 @@ pub enum TamperSite {
     Snapshot,
     /// The experts that the fastest instructions have just chosen.
     Choices,
+    /// What goes into the named calculation between two units, or comes out of it.
+    Calculation(&'static str),
 }

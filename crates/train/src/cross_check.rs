@@ -28,6 +28,7 @@ use crate::context::Context;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Address, Phase, Priority, SamplePiece, Task, URGENT, decode, encode};
 use crate::replicas::LoadedExpert;
+use crate::sampling::calculation::Calculation;
 use crate::sampling::token_chunk::Replay;
 use crate::sampling::{Results, Sample, Taken, TakenSamples, Unit, expert_chunk};
 
@@ -85,7 +86,7 @@ async fn run_ring(
                 Taken::Sample(sample) => {
                     let begun = match sample.unit {
                         Unit::TokenChunk { first_token } => under_way.remove(&first_token),
-                        Unit::ExpertChunk { .. } => None,
+                        Unit::ExpertChunk { .. } | Unit::Calculation { .. } => None,
                     };
                     let message = begun.unwrap_or_else(|| ring.begin(TO_SECOND));
                     let size = batch.samplings[span].bytes_of(&sample);
@@ -142,7 +143,7 @@ impl Ring<'_> {
     async fn send(&self, message: SamplePiece, sample: Sample) -> Result<(), TrainError> {
         let Sample { unit, input, expert, results, .. } = sample;
         let context = self.batch.context;
-        self.verify_weights(expert.clone()).await?;
+        self.verify_weights(unit, expert.clone()).await?;
         let mut parts = vec![encode(&Header::Some((unit, results))), input];
         if let Some(expert) = expert.filter(|_| self.sends_weights(message.hop, unit)) {
             let pack = move || expert.pack();
@@ -179,9 +180,10 @@ impl Ring<'_> {
         kept.wait().await.clone()
     }
 
-    async fn verify_weights(&self, expert: Option<Arc<LoadedExpert>>) -> Result<(), TrainError> {
+    async fn verify_weights(&self, unit: Unit, expert: Option<Arc<LoadedExpert>>) -> Result<(), TrainError> {
         let (context, guarded) = match expert {
             Some(expert) => (self.batch.context, vec![expert.weights.clone()]),
+            None if matches!(unit, Unit::Calculation { .. }) => return Ok(()),
             None => (self.batch.context, self.batch.model.guarded_stages().await),
         };
         let verified = context.pool.try_map(task(URGENT), guarded, |weights| weights.check()).await;
@@ -226,11 +228,15 @@ impl Ring<'_> {
     ) -> Result<Option<Sample>, TrainError> {
         let Batch { context, step, .. } = self.batch;
         let ((unit, mut results), pieces, expert, result) = match self.open(&parts)? {
+            // It is brief, so it takes no turn.
+            (Some(header @ (unit @ Unit::Calculation { .. }, _)), input) => {
+                (header, vec![input.clone()], None, self.compute(unit, input, None).await?)
+            }
             (Some(header @ (unit, _)), input) => {
                 let weights = self.sent_weights(unit, parts[2..].to_vec()).await;
                 let _turn = reviews.acquire().await;
                 let expert = self.expert_of(unit, weights).await?;
-                let result = self.compute(input.clone(), expert.clone()).await?;
+                let result = self.compute(unit, input.clone(), expert.clone()).await?;
                 (header, vec![input], expert, result)
             }
             (None, first) => {
@@ -244,8 +250,8 @@ impl Ring<'_> {
         context.doubt_lots();
         // With only two hosts there is no third, but one that errs now and then contradicts itself.
         let input = Bytes::from(pieces.concat());
-        results.add(context.rank, [result, self.compute(input.clone(), expert.clone()).await?]);
-        self.verify_weights(expert.clone()).await?;
+        results.add(context.rank, [result, self.compute(unit, input.clone(), expert.clone()).await?]);
+        self.verify_weights(unit, expert.clone()).await?;
         results.judge(&input, *step, unit.describe(*step))?;
         Ok(Some(Sample { unit, input, earlier_input_bytes: 0, expert, results }))
     }
@@ -300,7 +306,15 @@ impl Ring<'_> {
 
     /// The checksum of the unit's result on this host. The first host did compute it, so a recording that cannot be
     /// played gives a result that differs.
-    async fn compute(&self, input: Bytes, expert: Option<Arc<LoadedExpert>>) -> Result<u32, TrainError> {
+    async fn compute(
+        &self,
+        unit: Unit,
+        input: Bytes,
+        expert: Option<Arc<LoadedExpert>>,
+    ) -> Result<u32, TrainError> {
+        if let Unit::Calculation { layer, .. } = unit {
+            return self.calculate(layer, input).await;
+        }
         let Some(expert) = expert else { return self.play(stream::iter([input]).boxed()).await };
         let (context, step) = (self.batch.context, self.batch.step);
         let (engine, format, tamper) = (context.engine.clone(), context.format, context.checks.tamper);
@@ -314,11 +328,20 @@ impl Ring<'_> {
         Ok(result.map_err(|error| error.on(context.rank))?.unwrap_or_default())
     }
 
+    /// [`Self::compute`] for a calculation. It is urgent, so that few of them wait in memory.
+    async fn calculate(&self, layer: usize, input: Bytes) -> Result<u32, TrainError> {
+        let (context, step, from) = (self.batch.context, self.batch.step, self.previous);
+        let controller = self.batch.controllers.get(layer).ok_or_else(|| garbled(from))?.clone();
+        let format = context.format;
+        let repeat = move || decode::<Calculation>(from, &input).ok()?.repeat(&controller, step, format);
+        Ok(context.pool.run(task(URGENT), repeat).await.unwrap_or_default())
+    }
+
     /// [`Self::compute`] for a token chunk.
     async fn play(&self, mut pieces: BoxStream<'_, Bytes>) -> Result<u32, TrainError> {
         let Batch { context, model, .. } = self.batch;
         let stages = model.stages_to(context.model().moe_layers()).await.weights;
-        let mut replay = Replay::new(context.engine.clone(), stages, context.checks.tamper);
+        let mut replay = Replay::new(context.engine.clone(), stages, context.format, context.checks.tamper);
         // Left for last, a token chunk would keep one thread busy and all others waiting.
         let priority = if context.pool.threads() > 1 { Priority::Dense(0) } else { Priority::WhenIdle };
         while let Some(piece) = pieces.next().await {

@@ -17,6 +17,8 @@ use crate::batch::{Batch, TokenChunk};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Address, Phase, Place, encode};
 use crate::routing::DispatchPlan;
+use crate::sampling::Sampling;
+use crate::sampling::calculation::{Calculation, Kind, checksum_of_values};
 
 /// Rows lie scattered over buffers far larger than the cache, so they are fetched this many assignments ahead.
 const ROWS_AHEAD: usize = 16;
@@ -46,6 +48,8 @@ pub(crate) struct Returned {
     routes: Arc<Routes>,
     by_run: Vec<Bytes>,
     row_bytes: usize,
+    layer: usize,
+    sampling: Arc<Sampling>,
 }
 
 impl Dispatcher {
@@ -163,7 +167,8 @@ impl Dispatcher {
             }
             destination.runs.iter().zip(parts).for_each(|(&run, part)| by_run[run as usize] = part);
         }
-        Ok(Returned { routes: self.routes.clone(), by_run, row_bytes })
+        let (layer, sampling) = (self.at.layer, batch.sampling(self.at.layer).clone());
+        Ok(Returned { routes: self.routes.clone(), by_run, row_bytes, layer, sampling })
     }
 
     fn account(&self, batch: &Batch, chunks: &[TokenChunk], routed: AssignmentSum) {
@@ -300,15 +305,27 @@ impl Returned {
             }
             Ok(())
         };
+        let sample = |first: usize, tokens: usize| {
+            let term = |at: usize| Some((Bytes::copy_from_slice(row_at(&slots[at])?), factor(at)));
+            let of_token = |offset: usize| (offset * top_k..(offset + 1) * top_k).filter_map(term).collect();
+            let rows = (first..first + tokens).map(of_token).collect();
+            Calculation::RowSums { first_token: first_token + first as u32, rows }
+        };
         sums_td.resize(chunk.tokens.len() * format.hidden, 0.0);
         let (mut ends_tk, macs) = (vec![0.0; slots.len()], sums_td.len() * MACS_PER_VALUE);
         let mut outcomes = Vec::from_iter(chunk.tokens.clone().step_by(SHARED_ROWS).map(|_| Ok(())));
         let runs =
             sums_td.chunks_mut(SHARED_ROWS * format.hidden).zip(ends_tk.chunks_mut(SHARED_ROWS * top_k));
         share(macs, runs.enumerate().zip(&mut outcomes), |((run, (sums_td, ends_tk)), outcome)| {
-            let added = write_twice([sums_td, ends_tk].map(ViewMut::one_row), |[mut sums, mut ends]| {
-                add_run(run, sums.row_mut(0), ends.row_mut(0))
-            });
+            let added =
+                write_twice([&mut *sums_td, ends_tk].map(ViewMut::one_row), |[mut sums, mut ends]| {
+                    add_run(run, sums.row_mut(0), ends.row_mut(0))
+                });
+            self.sampling.tamper_with(Kind::RowSums, sums_td);
+            if added.is_ok() && self.sampling.picks_calculation(Kind::RowSums) {
+                let sample = sample(run * SHARED_ROWS, sums_td.len() / format.hidden);
+                self.sampling.submit_calculation(self.layer, &sample, checksum_of_values(sums_td));
+            }
             *outcome = added.map_err(|from| TaskError::Garbled { from });
         });
         outcomes.into_iter().collect::<Result<(), _>>().map(|()| ends_tk)

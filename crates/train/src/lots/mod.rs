@@ -103,6 +103,10 @@ impl Lots {
     }
 
     pub(crate) fn note_checked(&self, unit: Unit) {
+        // A host that is right in these may still spoil every unit.
+        if matches!(unit, Unit::Calculation { .. }) {
+            return;
+        }
         let kept = &mut *self.0.lock();
         kept.is_checked = true;
         kept.owed_samples.note_checked(unit);

@@ -13,6 +13,8 @@ use trimtab_numerics::twice;
 
 use super::tokens_of_round;
 use crate::batch::TokenChunk;
+use crate::sampling::Sampling;
+use crate::sampling::calculation::{Calculation, Kind, Overflow, checksum_of};
 
 /// A matrix product of so many rows costs little more than one of a single row.
 const RESCORED_TOKENS_MAX: usize = 32;
@@ -33,6 +35,8 @@ pub(super) struct Rerouter {
     pub biases: Vec<Vec<(usize, Vec<f32>)>>,
     /// By chunk: the experts and their scores before any rerouting.
     pub first_choices: Vec<(Vec<u32>, Vec<f32>)>,
+    pub layer: usize,
+    pub sampling: Arc<Sampling>,
 }
 
 impl Rerouter {
@@ -45,6 +49,8 @@ impl Rerouter {
             for (group, tokens) in tokens_of_round(&self.layout, chunk.sequences.clone(), round) {
                 let (_, bias_e) = &biases[biases.partition_point(|&(it, _)| it < group)];
                 let (mut scored, mut scores_te) = (Vec::new(), Vec::new());
+                // It is drawn at the first token that is rerouted.
+                let (mut is_sample, mut overflowed, mut rerouted) = (None, Vec::new(), Vec::new());
                 for (index, &token) in tokens.iter().enumerate() {
                     chunk.experts_tk[choices(token)].copy_from_slice(&first_tk[choices(token)]);
                     chunk.scores_tk[choices(token)].copy_from_slice(&first_scores_tk[choices(token)]);
@@ -67,13 +73,20 @@ impl Rerouter {
                         });
                         let scores_e = &scores_te[row * bias_e.len()..][..bias_e.len()];
                         let experts_k = &mut chunk.experts_tk[choices(token)];
-                        let chosen_k;
+                        if *is_sample.get_or_insert_with(|| self.sampling.picks_calculation(Kind::Rerouting))
+                        {
+                            let (scores_e, chosen_k) = (scores_e.to_vec(), experts_k.to_vec());
+                            overflowed.push(Overflow { scores_e, chosen_k, room_e: room_e.clone() });
+                        }
+                        let mut chosen_k;
                         (chosen_k, room_e) = twice(|| {
                             let (mut chosen_k, mut room_e) = (experts_k.to_vec(), room_e.clone());
                             reroute(scores_e, bias_e, self.limit, &mut chosen_k, &mut room_e);
                             (chosen_k, room_e)
                         });
+                        self.sampling.tamper_with(Kind::Rerouting, &mut chosen_k);
                         experts_k.copy_from_slice(&chosen_k);
+                        rerouted.extend((is_sample == Some(true)).then_some(chosen_k));
                         let scores_k = chunk.scores_tk[choices(token)].iter_mut();
                         scores_k
                             .zip(chosen_scores(scores_e, experts_k, top_k))
@@ -82,6 +95,10 @@ impl Rerouter {
                     chunk.experts_tk[choices(token)]
                         .iter()
                         .for_each(|&expert| counts_e[expert as usize] += 1);
+                }
+                if is_sample == Some(true) {
+                    let sample = Calculation::Rerouting { bias_e: bias_e.clone(), tokens: overflowed };
+                    self.sampling.submit_calculation(self.layer, &sample, checksum_of(&rerouted));
                 }
             }
         }

@@ -2,6 +2,7 @@
 //!
 //! Invariant: which units are sampled never changes a step's result.
 
+pub(crate) mod calculation;
 pub(crate) mod expert_chunk;
 mod sampler;
 pub(crate) mod token_chunk;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
-use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper};
+use trimtab_checkpoint::sabotage::{NO_TAMPERING, Tamper, TamperSite};
 use trimtab_job::placement::{Span, unsettled_bytes_max};
 
 pub(crate) use expert_chunk::ExpertChunk;
@@ -20,8 +21,10 @@ pub(crate) use sampler::OwedSamples;
 pub(crate) use token_chunk::CheckedPass;
 pub(crate) use verdict::Results;
 
+use self::calculation::{Calculation, Kind};
 use self::sampler::Sampler;
 use crate::context::Context;
+use crate::exec::encode;
 use crate::replicas::LoadedExpert;
 
 /// How a trainer checks its hosts.
@@ -55,6 +58,10 @@ pub(crate) enum Unit {
         layer: usize,
         expert: u32,
         is_watched: bool,
+    },
+    Calculation {
+        layer: usize,
+        kind: Kind,
     },
 }
 
@@ -125,6 +132,22 @@ impl Sampling {
         self.sampler.as_ref()?.picks_expert_chunk(layer, expert)
     }
 
+    /// Whether the calculation that is about to be made is a sample.
+    pub fn picks_calculation(&self, kind: Kind) -> bool {
+        self.sampler.as_ref().is_some_and(|sampler| sampler.picks_calculation(kind))
+    }
+
+    /// Lets a test spoil a calculation.
+    pub fn tamper_with<Value: bytemuck::Pod>(&self, kind: Kind, values: &mut [Value]) {
+        (self.tamper)(TamperSite::Calculation(kind.into()), bytemuck::cast_slice_mut(values));
+    }
+
+    pub fn submit_calculation(&self, layer: usize, calculation: &Calculation, result: u32) {
+        let (unit, input) = (Unit::Calculation { layer, kind: calculation.kind() }, encode(calculation));
+        let results = Results::new(crc32fast::hash(&input), self.rank, result);
+        self.submit(Sample { unit, input, earlier_input_bytes: 0, expert: None, results });
+    }
+
     /// What a sample counts toward the limit. One large sample alone must not stop all microbatches while one thread checks it.
     pub fn bytes_of(&self, sample: &Sample) -> usize {
         match (&sample.expert, sample.unit) {
@@ -174,6 +197,9 @@ impl Unit {
             Self::ExpertChunk { layer, expert, .. } => {
                 format!("a chunk of expert {expert} in layer {layer} of step {step}")
             }
+            Self::Calculation { layer, kind } => {
+                format!("{} in layer {layer} of step {step}", <&str>::from(kind))
+            }
         }
     }
 }
@@ -203,7 +229,7 @@ impl ResultChecksum {
     }
 }
 
-fn to_bytes<Value: bytemuck::Pod>(values: &[Value]) -> Bytes {
+pub(crate) fn to_bytes<Value: bytemuck::Pod>(values: &[Value]) -> Bytes {
     Bytes::copy_from_slice(bytemuck::cast_slice(values))
 }
 

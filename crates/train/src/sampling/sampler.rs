@@ -12,9 +12,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use strum::EnumCount;
 use trimtab_job::placement::PLANNED_ONE_IN_MIN;
 use trimtab_numerics::Random;
 
+use super::calculation::Kind;
 use super::{Checks, Unit};
 
 /// Picks `picked` of every `among` units.
@@ -58,6 +60,8 @@ pub(super) struct Sampler {
     borrowed_experts: Picker,
     /// For the units of one in so many held experts as it picks.
     chosen_experts: Picker,
+    /// By [`Kind`].
+    calculations: [Picker; Kind::COUNT],
     /// By layer and index, ascending.
     held: Vec<(usize, u32)>,
     first_chosen: u64,
@@ -81,7 +85,14 @@ impl Sampler {
             (AtomicU64::new(0), picker)
         };
         let spacing = (held.len() as u64).clamp(1, one_in);
+        let calculations = std::array::from_fn(|kind| {
+            // At the units' share, rows would add a hundredth to the tokens' traffic.
+            let among = if kind == Kind::RowSums as usize { one_in.saturating_mul(one_in) } else { one_in };
+            let start = if pass == 1 { 0 } else { random.bits(4 + kind as u64) % among };
+            Picker { picked: 1, among, position: start.into() }
+        });
         Self {
+            calculations,
             token_chunks: picker(0, 1),
             borrowed_experts: picker(1, 1),
             chosen_experts: picker(2, spacing),
@@ -127,6 +138,10 @@ impl Sampler {
         let is_watched = is_chosen && one_in >= PLANNED_ONE_IN_MIN;
         let is_due = self.owes_first_expert_chunk.swap(false, Relaxed) || is_picked;
         self.picks(EXPERT_CHUNKS, is_due).then_some(Unit::ExpertChunk { layer, expert, is_watched })
+    }
+
+    pub fn picks_calculation(&self, kind: Kind) -> bool {
+        self.calculations[kind as usize].picks_next()
     }
 
     pub fn picks_all(&self) -> bool {

@@ -4,7 +4,7 @@
 //! checks it keeps pace with the first. It is a [`Beginning`] and then [`Call`]s, encoded end to end.
 //!
 //! Invariant: the first host and those that check it go through the same [`CheckedPass`], so they take their checksums
-//! of the same values: the experts' inputs, scores, gates, the loss, and every gradient.
+//! of the same values: the experts' inputs and their rounding, scores, gates, the loss, and every gradient.
 
 use std::sync::Arc;
 
@@ -14,8 +14,10 @@ use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_model::{
     Engine, EngineError, Examples, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights,
 };
+use trimtab_numerics::wire::RowFormat;
 
 use super::{ResultChecksum, Results, Sample, Sampling, Unit, from_bytes, to_bytes};
+use crate::batch::Direction;
 use crate::exec::encode;
 
 /// What a pass began with.
@@ -58,6 +60,10 @@ enum Call {
         aux_e: Option<Bytes>,
         bias_e: Option<Bytes>,
     },
+    EncodeRows {
+        first_token: u32,
+        direction: Direction,
+    },
 }
 
 struct Recording {
@@ -88,8 +94,9 @@ impl Recording {
 /// An engine's pass, which is recorded if it is a sample.
 pub(crate) struct CheckedPass {
     pass: Box<dyn Pass>,
-    /// It is used once.
-    tamper: Option<Tamper>,
+    tamper: Tamper,
+    /// Only the first gates are offered to it.
+    has_offered_gates: bool,
     recording: Option<Recording>,
     checksum: Option<ResultChecksum>,
 }
@@ -111,10 +118,24 @@ impl CheckedPass {
         });
         Self {
             pass: engine.begin_pass(examples, options),
-            tamper: Some(sampling.tamper),
+            tamper: sampling.tamper,
+            has_offered_gates: false,
             checksum: recording.is_some().then(ResultChecksum::default),
             recording,
         }
+    }
+
+    /// Rounds what goes to the experts next: their inputs, or the gradient of their output.
+    pub fn encode_rows(&mut self, format: RowFormat, first_token: u32, direction: Direction) -> Vec<u8> {
+        self.record(|| Call::EncodeRows { first_token, direction });
+        let values_td = match direction {
+            Direction::Forward => self.pass.expert_inputs(),
+            Direction::Backward => self.pass.d_moe_output(),
+        };
+        let mut rows = format.encode_all(first_token, values_td);
+        (self.tamper)(TamperSite::Calculation("the rounding of rows"), &mut rows);
+        self.checksum.iter_mut().for_each(|checksum| checksum.add_values(&format.decode_all(&rows)));
+        rows
     }
 
     /// Call it after the whole backward pass.
@@ -228,8 +249,8 @@ impl Pass for CheckedPass {
     fn gates(&mut self) -> Result<Vec<f32>, EngineError> {
         self.record(|| Call::Gates);
         let mut gates_tk = self.pass.gates()?;
-        if let Some(tamper) = self.tamper.take() {
-            tamper(TamperSite::UnitResult, bytemuck::cast_slice_mut(&mut gates_tk));
+        if !std::mem::replace(&mut self.has_offered_gates, true) {
+            (self.tamper)(TamperSite::UnitResult, bytemuck::cast_slice_mut(&mut gates_tk));
         }
         self.checksum.iter_mut().for_each(|checksum| checksum.add_values(&gates_tk));
         Ok(gates_tk)
@@ -288,6 +309,7 @@ impl Pass for CheckedPass {
 pub(crate) struct Replay {
     engine: Arc<dyn Engine>,
     stages: Vec<Arc<dyn Weights>>,
+    format: RowFormat,
     tamper: Tamper,
     /// `None` until the beginning has been played.
     pass: Option<CheckedPass>,
@@ -296,8 +318,13 @@ pub(crate) struct Replay {
 }
 
 impl Replay {
-    pub fn new(engine: Arc<dyn Engine>, stages: Vec<Arc<dyn Weights>>, tamper: Tamper) -> Self {
-        Self { engine, stages, tamper, pass: None, layer_at_hand: 0, is_damaged: false }
+    pub fn new(
+        engine: Arc<dyn Engine>,
+        stages: Vec<Arc<dyn Weights>>,
+        format: RowFormat,
+        tamper: Tamper,
+    ) -> Self {
+        Self { engine, stages, format, tamper, pass: None, layer_at_hand: 0, is_damaged: false }
     }
 
     /// Plays the next piece of the recording, which holds whole calls.
@@ -330,7 +357,8 @@ impl Replay {
                     examples,
                     PassOptions { unit, step, training: true, recompute, target_share, checks_model: false },
                 ),
-                tamper: Some(self.tamper),
+                tamper: self.tamper,
+                has_offered_gates: false,
                 recording: None,
                 checksum: Some(ResultChecksum::default()),
             });
@@ -351,6 +379,10 @@ impl Replay {
             }
             Call::SetChoices { experts_tk, scores_tk } => {
                 pass.set_choices(&experts_tk, &from_bytes(&scores_tk))
+            }
+            Call::EncodeRows { first_token, direction } => {
+                pass.encode_rows(self.format, first_token, direction);
+                Ok(())
             }
             Call::Gates => pass.gates().map(drop),
             Call::AddMoeOutput { output_td } => pass.add_moe_output(&from_bytes(&output_td)),

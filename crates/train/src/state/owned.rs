@@ -227,12 +227,12 @@ pub(super) fn mean_gradient(gradient: &LoggedGradient, parameters: usize) -> Vec
 }
 
 /// The squared norm of the gradient that the first of a chunk's complete sums stand for.
-pub(crate) fn squared_norm(sums: &[i32], copy: &WorkingCopy) -> f64 {
+pub(crate) fn squared_norm(sums: &[i32], exponents: &[i16], tamper: Tamper) -> f64 {
     let mut squares = [0.0; LANES];
     Path::chosen().run(
         #[inline(always)]
         || {
-            for (sums, &exponent) in sums.chunks(SCALE_BLOCK).zip(copy.gradient_exponents()) {
+            for (sums, &exponent) in sums.chunks(SCALE_BLOCK).zip(exponents) {
                 let scale = f64::from(power_of_two(exponent));
                 let mut add = |sums: &[i32]| {
                     for (square, &sum) in squares.iter_mut().zip(sums) {
@@ -248,5 +248,6 @@ pub(crate) fn squared_norm(sums: &[i32], copy: &WorkingCopy) -> f64 {
             }
         },
     );
+    tamper(TamperSite::Calculation("the gradient's norm"), bytemuck::cast_slice_mut(&mut squares));
     squares.iter().sum()
 }

@@ -13,12 +13,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join3;
 use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::sabotage::Tamper;
 use trimtab_job::placement::{Content, PLANNED_ONE_IN_MIN};
 use trimtab_model::{ChunkId, Engine};
 use trimtab_numerics::wire::LoggedGradient;
 use trimtab_numerics::{Random, expect_intact};
 
-use super::owned::{DAMAGED, checksum_of, mean_gradient, working_copy};
+use super::owned::{DAMAGED, checksum_of, mean_gradient, squared_norm, working_copy};
 use super::{GradientScales, Gradients, SKIPPED_UPDATE, State};
 use crate::TrainError;
 use crate::context::Context;
@@ -173,20 +174,24 @@ impl Repetition<'_> {
         let header: Header = decode(owner, &{ header })?;
         let Some(Content::Model(id)) = context.chunks.get(header.chunk) else { return Err(garbled(owner)) };
         let (engine, scales) = (context.engine.clone(), GradientScales::after(&context.job, step));
-        let result =
-            context.pool.run(TASK, move || result_of(engine, scales, id, header, [state, gradient])).await;
+        let tamper = context.checks.tamper;
+        let result = context
+            .pool
+            .run(TASK, move || result_of(engine, scales, id, header, [state, gradient], tamper))
+            .await;
         let damaged = if owner == context.rank { DAMAGED } else { TaskError::Garbled { from: owner } };
         result.unwrap_or(Err(damaged)).map_err(|error| error.on(context.rank))
     }
 }
 
-/// A checksum of the state and the working copy after an update. `None` if its input is damaged.
+/// A checksum of the gradient's norm, and of the state and the working copy after an update. `None` if its input is damaged.
 fn result_of(
     engine: Arc<dyn Engine>,
     scales: GradientScales,
     id: ChunkId,
     Header { trained, checksums, .. }: Header,
     [state, packed]: [Bytes; 2],
+    tamper: Tamper,
 ) -> Option<Result<u32, TaskError>> {
     let (size, mut values) = (engine.description().size_of(id), bytemuck::pod_collect_to_vec(&state));
     if values.len() != size.state_values || [checksum_of(&values), crc32fast::hash(&packed)] != checksums {
@@ -195,9 +200,11 @@ fn result_of(
     drop(state);
     let gradient = LoggedGradient::decode(&mut &packed[..], size.parameters)?;
     let (step, skipped, mean) = (gradient.step, gradient.skipped, mean_gradient(&gradient, size.parameters));
+    let norm = squared_norm(&gradient.sums, &gradient.exponents, tamper);
     drop((packed, gradient));
     let outcome = engine.update_trained(id, step, skipped, &{ mean }, &trained, &mut values);
     let mut checksum = ResultChecksum::default();
+    checksum.add_word(norm.to_bits());
     checksum.add_values(&values);
     // Weights that are no longer finite are for the update itself to report.
     if values[..size.parameters].iter().any(|weight| !weight.is_finite()) {

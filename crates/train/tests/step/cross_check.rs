@@ -170,7 +170,6 @@ async fn choices_of_experts_that_are_always_wrong_are_found_even_on_one_host() {
 
 /// The host that leads the routing gives one expert too much bias, whenever it corrects it.
 #[tokio::test]
-#[should_panic(expected = "a wrong step has passed")]
 async fn checking_every_unit_finds_a_bias_that_is_always_wrong() {
     let fixture = Fixture::new(&["steps=1"]);
     let mut cluster = fixture.start(3, 0, None).await;
@@ -184,6 +183,53 @@ async fn checking_every_unit_finds_a_bias_that_is_always_wrong() {
     }));
     if let Ok(saved) = cluster.step().await {
         assert_eq!(saved.digest(), fixture.digests(1).await[0], "a wrong step has passed");
+    }
+}
+
+thread_local! {
+    static SPOILED_CALCULATION: Cell<&'static str> = const { Cell::new("") };
+}
+
+/// Both runs on the faulty host would agree, and a row's tag stays right.
+const SPOILS_A_CALCULATION: Tamper = |site, bytes| {
+    if site == TamperSite::Calculation(SPOILED_CALCULATION.get()) {
+        match SPOILED_CALCULATION.get() {
+            "a correction of the bias" => bytes.rotate_left(8),
+            "a sum of rows" | "the gradient's norm" => bytes[2] ^= 1,
+            "the rounding of rows" => bytes[9..11].iter_mut().for_each(|byte| *byte ^= 1),
+            _ => bytes[..8].rotate_left(4),
+        }
+    }
+};
+
+#[tokio::test]
+async fn a_host_that_is_always_wrong_between_the_units_is_named() {
+    let calculations: [(_, &[_]); 6] = [
+        ("a correction of the bias", &[]),
+        (
+            "a choice among groups of experts",
+            &["model.experts=8", "model.expert_groups=4", "model.top_groups=2"],
+        ),
+        ("the rerouting of tokens", &[REROUTE, "balance.capacity_factor=1"]),
+        ("a sum of rows", &[]),
+        ("the rounding of rows", &[]),
+        // It is repeated with the update.
+        ("the gradient's norm", &["checks.one_in=1"]),
+    ];
+    for (name, keys) in calculations {
+        for checks in ["checks.one_in=1", "checks.one_in=64"] {
+            let fixture = Fixture::new(&[&["steps=1", checks], keys].concat());
+            SPOILED_CALCULATION.set(name);
+            let clean = fixture.digests(1).await;
+            assert_eq!(fixture.start(3, 0, None).await.finish().await, clean, "{name}");
+            let mut cluster = fixture.start(3, 0, None).await;
+            cluster.check(None, Some((0, SPOILS_A_CALCULATION)));
+            let error = cluster.step().await.err();
+            assert!(
+                matches!(error, Some(TrainError::WrongResult { culprit: 0, .. })),
+                "{name}, {checks}: {error:?}"
+            );
+        }
     }
 }
 
