@@ -26,6 +26,10 @@ pub(crate) const PENDING: &str = ".pending";
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 const TRANSFER_BYTES_PER_SECOND_MIN: u64 = 25_000;
 
+pub(crate) fn transfer_limit(bytes: u64) -> Duration {
+    TRANSFER_TIMEOUT + Duration::from_secs(bytes / TRANSFER_BYTES_PER_SECOND_MIN)
+}
+
 /// The place of an archive. It is cheap to clone.
 #[derive(Clone)]
 pub struct Archive {
@@ -97,7 +101,7 @@ impl Archive {
         if self.folder.is_some() {
             return work.await;
         }
-        let limit = TRANSFER_TIMEOUT + Duration::from_secs(file.bytes / TRANSFER_BYTES_PER_SECOND_MIN);
+        let limit = transfer_limit(file.bytes);
         let source = || format!("{file} was not transferred within {} s", limit.as_secs()).into();
         let outcome = tokio::time::timeout(limit, work).await;
         outcome.map_err(|_| object_store::Error::Generic { store: "S3", source: source() })?

@@ -134,7 +134,10 @@ impl Archiver {
             failed_at.retain(|_, at| at.elapsed() < PAUSE_AFTER_FAILURE);
             let role = role.borrow().clone();
             if let Role::Leading(leader) = role {
-                for job in leader.jobs() {
+                // One long copy holds up the others, so the job that would lose the most goes first.
+                let mut jobs = leader.jobs();
+                jobs.sort_by_cached_key(|job| self.newest_step(&leader, &job.id).map(|it| it.archived_at));
+                for job in jobs {
                     if failed_at.contains_key(&job.id) {
                         continue;
                     }

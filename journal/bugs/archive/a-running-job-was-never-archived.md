@@ -20,6 +20,12 @@ Five hours leave one for the copy. The 20 s spare a trial of a few seconds a sec
 
 A copy pins a step on the hosts, and a folder's writes have no timeout, so a hung mount would have kept that step for good. An update now ends after an hour without a file.
 
+That hour was too short for one file. Most have 16 MiB, so a state of 260 GB was never dropped for its total. But a chunk is not split, and one of 4 GiB on a link below about 1.2 MB/s was dropped in every attempt.
+A write now counts as progress for as long as it would take at 25 kB/s, which is S3's own limit here. A mount that hangs on such a file thus pins its step for two days. Writing in parts would show real progress, and was not built.
+`one_file_may_take_hours_only_if_it_is_large` tests it.
+
+Each round went through the jobs by id. It now begins with those that have no copy, and then the oldest. Copying several at once would share the same link, and end none sooner. The order has no test.
+
 **Tests.** `a_running_job_is_archived_at_first_and_then_within_six_hours_whoever_leads`, with a gradient log, and `a_copy_is_given_up_if_it_hangs_but_not_if_it_is_long`.
 
 **Cost.** Two whole states in the archive for each copy, until a prune. A new leader lists each job's folder once more. Jobs are copied one after another, so many large ones can overrun the hour.
