@@ -32,7 +32,7 @@ pub struct DataConfig {
     pub truncated_share: Option<f64>,
     /// Binding fills in the data set's [`Dataset::stop_tokens`], which its digest does not cover.
     pub stop_tokens: Option<Vec<u32>>,
-    /// Binding a new job fills in the data set's [`Dataset::doubt`].
+    /// Binding a new job fills in a line for each of its data sets that has a [`Dataset::doubt`].
     pub doubt: Option<String>,
     /// The batches that are passed over. They count among the steps of the mixture's phases.
     #[serde(default, skip_serializing_if = "SkipSteps::is_empty")]

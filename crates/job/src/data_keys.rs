@@ -7,6 +7,15 @@ use trimtab_data::{Dataset, Packing, ROUNDED_PHASES};
 
 use crate::{Job, JobError, JobSpec};
 
+/// The line of `data.doubt` for one of a job's data sets. One that it was admitted with keeps what it has `inherited`.
+pub(crate) fn doubt_about(subject: &str, data: &Dataset, inherited: Option<&str>) -> Option<String> {
+    let start = format!("{subject}, and it ");
+    match inherited {
+        Some(doubts) => doubts.lines().find(|line| line.starts_with(&start)).map(String::from),
+        None => data.doubt().map(|doubt| start + &doubt),
+    }
+}
+
 impl JobSpec {
     /// `earlier` is the job that this spec goes on with, if there is one.
     pub(crate) fn bind_data(&mut self, data: &Dataset, earlier: Option<&Job>) -> Result<(), JobError> {
@@ -27,8 +36,10 @@ impl JobSpec {
             let saved = earlier.and_then(|saved| saved.stop_tokens.clone());
             self.data.stop_tokens = Some(saved.map_or_else(|| data.stop_tokens(), Ok)?);
         }
-        self.data.doubt = earlier.map_or_else(|| data.doubt(), |saved| saved.doubt.clone());
-        self.bind_eval_sets(data)?;
+        let inherited = earlier.map(|saved| saved.doubt.as_deref().unwrap_or_default());
+        let of_sets = self.bind_eval_sets(data, inherited)?;
+        let doubts = Vec::from_iter(doubt_about("the data set", data, inherited).into_iter().chain(of_sets));
+        self.data.doubt = (!doubts.is_empty()).then(|| doubts.join("\n"));
         self.bind_vocabulary(data)?;
         self.bind_end_of_text(data)
     }
@@ -100,14 +111,16 @@ impl JobSpec {
 
     /// What the job's owner should know about its data.
     pub fn data_warnings(&self) -> impl Iterator<Item = String> {
-        self.truncation_warning().into_iter().chain(self.preparation_warning())
+        self.truncation_warning().into_iter().chain(self.preparation_warnings())
     }
 
-    fn preparation_warning(&self) -> Option<String> {
-        let doubt = self.data.doubt.as_ref()?;
-        Some(format!(
-            "an earlier release prepared the data set, and it {doubt}; unless you meant that, prepare it again in a new folder"
-        ))
+    fn preparation_warnings(&self) -> Vec<String> {
+        let warn = |doubt| {
+            format!(
+                "an earlier release prepared {doubt}; unless you meant that, prepare it again in a new folder"
+            )
+        };
+        self.data.doubt.iter().flat_map(|doubts| doubts.lines()).map(warn).collect()
     }
 
     fn truncation_warning(&self) -> Option<String> {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use trimtab_data::{DataConfig, DataError, Dataset, Heldout, Packing, canonical_s3_url, is_s3};
 
+use crate::data_keys::doubt_about;
 use crate::{JobError, JobSpec};
 
 const SETS_MAX: usize = 32;
@@ -65,8 +66,13 @@ impl JobSpec {
     }
 
     /// `data` is what the job trains on. The digests that the spec has so far are of sets that were admitted earlier.
-    pub(crate) fn bind_eval_sets(&mut self, data: &Dataset) -> Result<(), JobError> {
-        let admitted = std::mem::take(&mut self.eval.digests);
+    /// Returns their lines of `data.doubt`.
+    pub(crate) fn bind_eval_sets(
+        &mut self,
+        data: &Dataset,
+        inherited: Option<&str>,
+    ) -> Result<Vec<String>, JobError> {
+        let (admitted, mut doubts) = (std::mem::take(&mut self.eval.digests), Vec::new());
         for (name, path) in self.eval.sets.clone() {
             let unusable = |error: DataError| match error.is_outage() {
                 true => error.into(),
@@ -76,14 +82,20 @@ impl JobSpec {
             let set = Dataset::open_again(&path, data.opener().clone(), known).map_err(unusable)?;
             set.check_tokenizer_is_that_of(data, &key_of(&name))?;
             let mut config = self.config_of(&set, data);
-            if admitted.get(&name) != Some(&set.digest().to_string()) {
+            let is_admitted = admitted.get(&name) == Some(&set.digest().to_string());
+            doubts.extend(doubt_about(
+                &format!("`{}`", key_of(&name)),
+                &set,
+                inherited.filter(|_| is_admitted),
+            ));
+            if !is_admitted {
                 self.check_scored_as_trained(&name, &set, &config, data)?;
             }
             config.measure_truncation(&set, self.model.seq_len).map_err(unusable)?;
             self.eval.digests.insert(name.clone(), set.digest().to_string());
             self.eval.sets.insert(name, set.path().to_owned());
         }
-        Ok(())
+        Ok(doubts)
     }
 
     /// Wrapping holds out other conversations than packing does, so the job may have trained on those.

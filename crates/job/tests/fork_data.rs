@@ -236,6 +236,22 @@ fn a_fork_of_an_earlier_release_is_found_by_its_request() {
 }
 
 #[test]
+fn a_job_warns_of_an_evaluation_set_that_an_earlier_release_prepared() {
+    let folder = Folder::new();
+    let [data, old] = ["data", "old"].map(|name| folder.text(name, &[(name, 90_000)]));
+    let path = old.path().join("dataset.json");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("preparer", "unknown")).unwrap();
+    let set = |data: &Dataset| format!("eval.sets.other='{}'", data.path().display());
+    let warnings = |job: &Job| Vec::from_iter(job.spec.data_warnings());
+    let job = Job::bind(spec(&[&set(&old)]), &data).unwrap();
+    assert!(
+        matches!(&warnings(&job)[..], [it] if it.contains("prepared `eval.sets.other`, and it may have"))
+    );
+    assert_eq!(warnings(&fork(&job, 3, &[])), warnings(&job));
+    assert!(warnings(&fork(&job, 3, &[&set(&data)])).is_empty());
+}
+
+#[test]
 fn a_fork_for_each_phase_reads_what_one_job_with_all_of_them_does() {
     let folder = Folder::new();
     let data = folder.text("data", &[("a", 90_000), ("b", 37_000), ("c", 11_000)]);

@@ -21,5 +21,7 @@ Repeating the command in the same folder does tell, since it is refused if the t
 Preparing it again in place records the new preparer if the tokens are the same. A version for the whole data set would have cleared old sources that `--from` took over. A refusal would stop the many sets that are sound.
 The tests are `a_job_warns_of_rows_that_an_earlier_release_took_from_a_working_folder` and `a_source_is_in_doubt_until_it_has_been_prepared_again`.
 
+**`eval.sets` gave no warning at first.** `data.doubt` now has a line for each data set, which spares a second key. The test is `a_job_warns_of_an_evaluation_set_that_an_earlier_release_prepared`.
+
 **A false warning.** An independent tester of inputs, a model, saw `|model|` in a prompt taken for a role. Only one character on each side had to match the template's. Now the whole tag must, as
 `a_word_is_taken_for_a_role_only_if_it_is_written_as_the_template_writes_roles` shows.
