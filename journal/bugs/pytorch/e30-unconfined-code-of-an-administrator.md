@@ -8,6 +8,7 @@
 
 **Fix.** It now needs `--allow-unconfined-code`. Otherwise it is left out of the job, with that reason. `cluster up` and `run` take the flag and keep it, and `run` refuses at once without it.
 The trial in `submit` runs with its user's own rights if it has no sandbox, since that is their own code on their own machine, which need not have bubblewrap.
+We followed every caller of that trial: each packs the folder of a local job file, and a hub's model is built without `trust_remote_code`. A fork or `verify` runs another user's code only on hosts.
 
 **A wrong guess.** At first the launcher always passed the flag, since its hosts run as the pool's administrator. But a pool can have other administrators, its hosts can be on other machines, and a model's code is often a stranger's.
 
