@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::files::{File, FileId, Kind};
-use trimtab_checkpoint::saved::Manifest;
+use trimtab_checkpoint::saved::{Manifest, Shard};
 use trimtab_coordinator::Leader;
+use trimtab_job::placement::stable_disk_bytes;
 
 /// Runs `script` on a calm cluster whose first hosts are stable, once its job has trained on all hosts for 20 s.
 fn on_a_job(
@@ -19,6 +20,9 @@ fn on_a_job(
     let mut scenario = Scenario { hosts_wanted: hosts, spot_hosts, save_every: 1, ..Scenario::clean(0) };
     (scenario.layout.host_count, scenario.layout.copies, scenario.weather.phase_ms_max) =
         (hosts, copies, 100);
+    // The scenario's own value would replace the setting.
+    scenario.snapshot_every =
+        settings.iter().find_map(|it| it.strip_prefix("save.snapshot_every=")?.parse().ok());
     Simulator::new().unwrap().run_script(1, &scenario, settings, |cluster| {
         await_all_hosts(cluster);
         cluster.wait(20_000);
@@ -194,6 +198,101 @@ fn second_copies_return_to_the_spot_hosts_and_leave_room_for_saves() {
             assert!(fewest_copies_on(cluster, 0..3) >= 1 && fewest_copies_on(cluster, 0..8) >= 2);
         });
     }
+}
+
+const SPOT_HOSTS: [Node; 5] = [3, 4, 5, 6, 7];
+
+/// Runs `script` on a job with a gradient log and on one without. Their three stable hosts only store, and have the room that
+/// admission asks for, which is a sum.
+fn on_the_admitted_room(script: impl Fn(&mut Scripted<'_>)) {
+    for (form, percents) in [
+        ("save.snapshot_every=8", [35, 35, 35]),
+        ("save.snapshot_every=8", [21, 35, 49]),
+        ("save.snapshot_every=1", [37, 37, 37]),
+    ] {
+        let model = ["model.experts=24", "model.expert_width=256"];
+        let settings =
+            [&model[..], &[form, "save.keep_every=0", "save.rollback_share=0", "min_hosts=1"]].concat();
+        on_a_job([3, 5], 2, &settings, |cluster| {
+            let mut job = cluster.job_file(&settings);
+            job.spec.steps = 300;
+            cluster.storage_only.extend(0..3);
+            for (host, percent) in percents.into_iter().enumerate() {
+                // A quarter of so small a disk is its reserve.
+                cluster.set_disk_capacity_of(host, stable_disk_bytes(&job) * percent / 75);
+                cluster.disrupt(&[host], Disruption::Kill);
+                cluster.revive(host);
+            }
+            save_more(cluster, 12);
+            script(cluster);
+        });
+    }
+}
+
+fn lose_all_spot_hosts(cluster: &mut Scripted<'_>) {
+    cluster.disrupt(&SPOT_HOSTS, Disruption::Kill);
+    SPOT_HOSTS.iter().for_each(|&host| cluster.replace_files(host, Files::new()));
+    cluster.wait(15_000);
+}
+
+fn assert_saves_each_step_in_time(cluster: &mut Scripted<'_>, steps: u64) {
+    for _ in 0..steps {
+        let began_s = cluster.now_s();
+        save_more(cluster, 1);
+        assert!(cluster.now_s() - began_s < 30.0, "it stood for {} s", cluster.now_s() - began_s);
+        assert!(fewest_copies_on(cluster, 0..3) >= 1);
+    }
+}
+
+#[test]
+fn a_job_goes_on_in_the_admitted_room_however_often_all_spot_hosts_are_lost() {
+    on_the_admitted_room(|cluster| {
+        for (returning, pause_ms, steps) in [(5, 0, 10), (5, 700, 1), (1, 0, 10), (2, 3000, 2), (4, 0, 10)] {
+            lose_all_spot_hosts(cluster);
+            for &host in &SPOT_HOSTS[..returning] {
+                cluster.revive(host);
+                cluster.wait(pause_ms);
+            }
+            assert_saves_each_step_in_time(cluster, steps);
+        }
+    });
+}
+
+#[test]
+fn a_job_that_was_paused_and_stored_whole_goes_on_in_the_admitted_room() {
+    on_the_admitted_room(|cluster| {
+        for loses_spot_hosts in [false, true] {
+            assert!(cluster.order(Order::Pause, 25_000));
+            cluster.wait(30_000);
+            if loses_spot_hosts {
+                lose_all_spot_hosts(cluster);
+                SPOT_HOSTS.iter().for_each(|&host| cluster.revive(host));
+            }
+            assert!(cluster.order(Order::Resume, 25_000));
+            assert_saves_each_step_in_time(cluster, 10);
+        }
+    });
+}
+
+#[test]
+fn a_reader_keeps_no_job_from_its_room_and_finds_the_files_that_have_moved() {
+    on_a_job([3, 5], 2, &[&LARGE_FROZEN_WEIGHTS[..], &["min_hosts=5"]].concat(), |cluster| {
+        let open = async |leader: Leader| leader.open(&"job".parse().unwrap(), None).await;
+        let reader = std::sync::Arc::new(cluster.ask(10_000, open).unwrap());
+        fill_the_stable_disks_with_second_copies(cluster);
+        assert_saves_each_step_in_time(cluster, 6);
+        let read = move |_| {
+            let reader = reader.clone();
+            async move {
+                for Shard { file, chunks } in &reader.manifest().shards {
+                    reader.file(file).await?;
+                    reader.chunk(chunks[0].index).await?;
+                }
+                Ok(())
+            }
+        };
+        assert!(cluster.ask(30_000, read).is_some());
+    });
 }
 
 #[test]

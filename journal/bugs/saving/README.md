@@ -111,6 +111,7 @@
 | [LG4](lg4-whole-forms-in-a-hand-over.md) | A hand-over sent a paused job's step twice, and lost another job. |
 | [LG5](lg5-a-notice-during-a-drain.md) | A drain before a notice lost a job that the notice alone saved. |
 | [ST4, ST5](st4-st5-spot-hosts-stood-in-for-stable-ones.md) | Spot hosts stood in for the stable hosts that three copies need, and a step was lost. |
-| [ST2, ST3](st2-st3-second-copies-filled-the-stable-disks.md) | Second copies drifted onto the stable hosts, and the job stood for good. A job with a gradient log on tight disks still can. |
+| [ST2, ST3](st2-st3-second-copies-filled-the-stable-disks.md) | Second copies drifted onto the stable hosts, and the job stood for good. |
+| [Restarts](restarts-outgrew-the-admitted-room.md) | Restarts stored a step again, tried the stable hosts in turn, and outgrew the admitted room. |
 | [Readers](readers-without-a-gap-held-all-garbage.md) | Readers that followed each other without a gap held all of a job's garbage. |
 | [Unsynced leaver](a-notice-on-a-disk-that-cannot-sync.md) | A host whose disk could not sync left with the last content of its files. |

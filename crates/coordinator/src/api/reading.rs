@@ -96,7 +96,23 @@ impl SavedStep {
         if let Some(file) = self.recovered.get(id) {
             return Ok(file.clone());
         }
-        self.inventory.fetch(id).await.map_err(|_| self.missing(id, &describe_file(id)))
+        let mut fetched = self.inventory.fetch(id).await;
+        if fetched.is_err()
+            && let Some(inventory) = self.after_moves([id]).await
+        {
+            fetched = inventory.fetch(id).await;
+        }
+        fetched.map_err(|_| self.missing(id, &describe_file(id)))
+    }
+
+    /// Where the job's files are now, if one of these `files` of its state has got another holder since the step was opened.
+    async fn after_moves<'a>(&self, files: impl IntoIterator<Item = &'a FileId>) -> Option<Inventory> {
+        let had_holders = |file: &&FileId| file.kind.is_state() && !self.inventory.sources(file).is_empty();
+        let files =
+            Some(Vec::from_iter(files.into_iter().filter(had_holders))).filter(|it| !it.is_empty())?;
+        let now = self.leader.term.inventory(Some(&self.id.job)).await;
+        let has_moved = |file| now.sources(file).iter().any(|it| !self.inventory.sources(file).contains(it));
+        files.into_iter().any(has_moved).then_some(now)
     }
 
     /// Cuts the lost files of its history out of those that have absorbed them, which only a lost manifest names.
@@ -199,7 +215,16 @@ impl SavedStep {
     pub async fn read(&self, source: &Source, step: u64) -> Result<Bytes, LeaderError> {
         let what = || describe_chunks(self.job(), step, vec![source.index]);
         let job = self.encoded_job.get_or_init(|| encode_job(self.job()));
-        self.leader.term.files.fetch_chunk(job, source).await.map_err(|error| match error {
+        let mut fetched = self.leader.term.files.fetch_chunk(job, source).await;
+        if fetched.is_err()
+            && let Some(inventory) =
+                self.after_moves(Vec::from_iter(source.extents().map(|it| &it.file))).await
+        {
+            let mut source = source.clone();
+            source.extents_mut().for_each(|extent| extent.holders = inventory.readable_from(&extent.file));
+            fetched = self.leader.term.files.fetch_chunk(job, &source).await;
+        }
+        fetched.map_err(|error| match error {
             FileError::Refused(_, BlobStoreError::Diverges) => LeaderError::Conflict(format!(
                 "this version cannot replay the gradient log of {}; pause the job under the version that saved it",
                 what()

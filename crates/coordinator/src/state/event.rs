@@ -137,6 +137,8 @@ pub(crate) enum Event<'a> {
     Repaired(&'a BTreeSet<HostId>),
     /// The pass that began at this time has left missing copies of these jobs in the queue.
     JobsInRepair(BTreeSet<JobId>, Instant),
+    /// Some of this job's state has left crowded disks, and no more of it can.
+    Relieved(&'a JobId),
 
     // From clients.
     Drain {
@@ -256,6 +258,7 @@ impl State {
                 self.draining_all_pass = self.hosts.keys().filter(is_unused).cloned().collect();
             }
             Event::Repaired(unneeded) => self.mark_drained(unneeded),
+            Event::Relieved(job) => self.job(job).live.full_disks.note_relief(),
             Event::JobsInRepair(jobs, began_at) => self.note_jobs_in_repair(&jobs, began_at),
 
             Event::Drain { host, draining, now_ms } => self.drain(host, draining, now_ms),

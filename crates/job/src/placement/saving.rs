@@ -19,6 +19,8 @@ const STEPS_BETWEEN_SNAPSHOTS_MUON: u64 = 4;
 const BYTES_PER_PARTNER_MAX: u64 = 640 << 20;
 /// Each further copyset is one more combination of simultaneous failures that loses data.
 const COPYSETS_MAX: u64 = 8;
+/// With so many copysets for each stable host, their loads can match their room within a few percent.
+const COPYSETS_PER_TIGHT_DISK: usize = 16;
 /// The length of a packed gradient sum, in a job that rounds and in one that rounds nothing.
 const LOGGED_BYTES_PER_PARAMETER: f64 = 1.25;
 const LOGGED_BYTES_PER_PARAMETER_EXACT: f64 = 3.25;
@@ -45,7 +47,9 @@ pub fn stable_disk_bytes(job: &Job) -> u64 {
     let (spec, plan) = (&job.spec, SavePlan::on_spot_hosts(job, 1));
     let kept_bytes =
         plan.state_bytes.saturating_mul(spec.steps.checked_div(spec.save.keep_every).unwrap_or(0));
-    let copy_bytes = (plan.held_bytes() + plan.frozen_bytes)
+    // A generation that goes on from whole forms saves twice before the log that they stand for is given up.
+    let resumed_bytes = if plan.has_log() { plan.state_bytes / plan.snapshot_every } else { 0 };
+    let copy_bytes = (plan.held_bytes() + resumed_bytes + plan.frozen_bytes)
         .saturating_add(kept_bytes)
         .saturating_add(spec.history_disk_bytes(1));
     // All spot hosts together count for one copy.
@@ -108,6 +112,12 @@ impl SavePlan {
             frozen_bytes,
             logged_bytes: (parameters as f64 * packed_gradient_bytes(spec)) as u64 * every,
         }
+    }
+
+    /// The same plan for so many `hosts`, with enough copysets to fill so many `stable_hosts` evenly.
+    pub fn spread_finely(self, hosts: usize, stable_hosts: usize) -> Self {
+        let copysets = (COPYSETS_PER_TIGHT_DISK * stable_hosts).div_ceil(hosts).min(COPYSETS_MAX as usize);
+        Self { copysets: copysets.max(self.copysets), ..self }
     }
 
     /// Whether gradients are logged.

@@ -17,6 +17,7 @@ use trimtab_protocol::{Assignment, DropLogEnd, Head, HostInfo, LastRank, Role};
 use crate::inventory::{HostInventory, Inventory};
 use crate::record::JobRecord;
 use crate::state::jobs::generation::Plan;
+use crate::state::jobs::stable_room;
 use crate::state::repair::disks::{Disk, Disks};
 
 /// The copies of the saved step that repair is about to make.
@@ -59,7 +60,7 @@ pub(crate) fn assignments(
         sites.iter_mut().for_each(|site| site.is_spot = false);
     }
     let has_spot_hosts = sites[..size].iter().any(|site| site.is_spot);
-    let plan = if has_spot_hosts { SavePlan::on_spot_hosts(job, size) } else { SavePlan::new(job, size) };
+    let mut plan = if has_spot_hosts { SavePlan::on_spot_hosts(job, size) } else { SavePlan::new(job, size) };
     let sources = manifest.iter().flat_map(|it| inventory.chunk_sources(it));
     let mut sources = Vec::from_iter(sources);
     let (mesh_id, placement) = match prepared {
@@ -78,7 +79,24 @@ pub(crate) fn assignments(
         .flat_map(Source::extents_mut)
         .for_each(|it| it.holders.sort_by_key(|it| !leavers.contains(it)));
     let mut sources = sources_by_rank(sources, &placement, &members);
-    let copysets = scattered_copysets(&sites, size, job.spec.save.copies, plan.copysets);
+    let (chunks, copies) = (Chunks::of(job), job.spec.save.copies);
+    let mut copysets = scattered_copysets(&sites, size, copies, plan.copysets);
+    let room_of = |id: &HostId| inventory.index_of(id).map_or(0, |host| inventory.room_bytes(host));
+    let mut room_bytes = Vec::from_iter(hosts.iter().map(|host| room_of(&host.peer.id)));
+    let is_tight = has_spot_hosts && stable_room::is_tight(&copysets, plan, &sites, &room_bytes);
+    if is_tight {
+        // This generation's files will take the place of these.
+        let trained = sources.iter().flatten().filter(|source| !chunks.is_frozen(source.index));
+        let site_of = BTreeMap::from_iter(hosts.iter().map(|host| &host.peer).zip(0..));
+        for extent in trained.flat_map(Source::extents) {
+            for &site in extent.holders.iter().filter_map(|peer| site_of.get(peer)) {
+                room_bytes[site] += extent.range.end - extent.range.start;
+            }
+        }
+        plan = plan.spread_finely(size, sites.iter().filter(|site| !site.is_spot).count());
+        copysets = scattered_copysets(&sites, size, copies, plan.copysets);
+        stable_room::deal_by_room(&mut copysets, &sites, &room_bytes, copies);
+    }
     let writable: BTreeMap<&Peer, Site<'_>> =
         copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, sites[site])).collect();
     let mut rollback_bytes = BTreeMap::<&Peer, u64>::new();
@@ -111,15 +129,21 @@ pub(crate) fn assignments(
         ..inventory.disk(host)
     }));
     let keepers = Vec::from_iter(keepers.iter().map(|&host| &inventory.hosts[host]));
-    let chunks = Chunks::of(job);
-    let frozen = sources.iter().flatten().filter(|source| chunks.is_frozen(source.index));
-    let frozen_holders =
-        frozen_holders(frozen.map(|it| planned_copies.added_to(it)), &keepers, disks, job.spec.save.copies);
+    let is_copied = |chunk: u32| chunks.is_frozen(chunk) || is_tight && plan.has_log();
+    let copied = sources.iter().flatten().filter(|source| is_copied(source.index));
+    let copied = Vec::from_iter(copied.map(|source| planned_copies.added_to(source)));
+    // A log grows, so it stays on a host that has been full only if that has room for a save's entries.
+    let may_stay = |chunk: u32, disk: usize| {
+        disk < hosts.len()
+            || chunks.is_frozen(chunk)
+            || room_of(&keepers[disk].peer.id) > plan.logged_bytes * size as u64
+    };
+    let holders_by_chunk = stable_room::holders_by_chunk(&copied, &keepers, disks, copies, may_stay);
     let holders_to_go_on = |source: &Source, copyset: &[usize]| {
-        if !chunks.is_frozen(source.index) {
+        let Some(chosen) = holders_by_chunk.get(&source.index) else {
             return log_holders(source, &writable, copyset, &sites);
-        }
-        let (chosen, copies) = (&frozen_holders[&source.snapshot.file], copyset.len());
+        };
+        let copies = copyset.len();
         let found = Spread::of(chosen.iter().map(|host| host.site()), copies);
         let planned = Spread::of(copyset.iter().map(|&site| sites[site]), copies);
         found.covers(&planned).then(|| chosen.iter().map(|host| host.peer.clone()).collect())
@@ -160,6 +184,7 @@ pub(crate) fn assignments(
         times_quarantined: Vec::new(),
         awaits_repair_for: Default::default(),
         follows_a_fault: false,
+        copies_logs: is_tight,
     };
     copysets.iter().enumerate().map(assign).collect()
 }
@@ -236,39 +261,6 @@ pub(crate) fn sources_by_rank(
         by_rank[owner as usize].push(source);
     }
     by_rank
-}
-
-/// Which of the `hosts`, whose `disks` these are, are to have each file of the `frozen` chunks. That must not depend on a chunk's
-/// owner, or a file would be copied for each of its chunks.
-fn frozen_holders<'a>(
-    frozen: impl Iterator<Item = Source>,
-    hosts: &[&'a HostInventory],
-    mut disks: Disks<'_>,
-    copies: usize,
-) -> BTreeMap<FileId, Vec<&'a HostInventory>> {
-    let disk_of = BTreeMap::from_iter(hosts.iter().map(|host| &host.peer).zip(0..));
-    let mut holders = BTreeMap::new();
-    for source in frozen {
-        let (file, bytes) = (&source.snapshot.file, source.snapshot.file.bytes);
-        if holders.contains_key(file) {
-            continue;
-        }
-        let having = BTreeSet::from_iter(source.holders().filter_map(|peer| disk_of.get(peer).copied()));
-        let mut chosen = disks.keepers(&Vec::from_iter(having.iter().copied()), copies);
-        let first = chosen.first().copied().unwrap_or(0);
-        let mut others = Vec::from_iter((first..hosts.len()).chain(0..first));
-        others.retain(|disk| disks.all[*disk].is_open && !chosen.contains(disk));
-        others.sort_by_key(|&disk| disks.all[disk].room_bytes < bytes);
-        chosen.extend(disks.targets(&chosen, &others, copies));
-        if let Some((from, to)) = disks.relief(&chosen, copies, bytes) {
-            chosen.retain(|&disk| disk != from);
-            chosen.push(to);
-        }
-        having.iter().for_each(|&disk| disks.remove(disk, bytes));
-        chosen.iter().for_each(|&disk| disks.add(disk, bytes));
-        holders.insert(file.clone(), chosen.into_iter().map(|disk| hosts[disk]).collect());
-    }
-    holders
 }
 
 /// The hosts on which a generation goes on with each file that it has not written.

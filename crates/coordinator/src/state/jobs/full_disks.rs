@@ -3,6 +3,9 @@
 //! Invariant: a full disk never fails a job. The job goes on without that host, or stalls and says why, until an inventory
 //! shows the room that it asked for. Meanwhile the repairer moves history to whichever disks have more. That may be more room than
 //! the job needs, so one that has no hosts tries its disks again after a growing wait.
+//!
+//! Spot hosts may need the room of all stable hosts at once. Those therefore come back together, unless the job saves without
+//! them. If each came back by itself, the job could try them in turn for good.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -36,17 +39,23 @@ pub(crate) struct FullDisks {
 struct Shortage {
     free_bytes_needed: u64,
     since: Instant,
+    /// The job's saved step then, if this is a stable host that kept copies for spot hosts.
+    shared_after: Option<u64>,
     why: String,
 }
 
 /// Takes in the faults that ended a generation of `job`. Says whether full disks explain them all.
 pub(crate) fn leave_out(state: &mut State, job: &JobId, faults: &[(HostId, Fault)]) -> bool {
     let mut full = BTreeSet::new();
+    let is_spot = |state: &State, id: &HostId| state.hosts.get(id).is_some_and(HostEntry::is_spot);
+    let JobEntry { record, live } = &state.jobs[job];
+    let shared_after = live.grant.iter().any(|id| is_spot(state, id)).then(|| record.saved_step());
     for (_, fault) in faults {
         if let Fault::DiskFull { host, free_bytes_needed, .. } = fault {
             let shortage = Shortage {
                 free_bytes_needed: *free_bytes_needed,
                 since: Instant::now(),
+                shared_after: shared_after.filter(|_| !is_spot(state, host)),
                 why: fault.to_string(),
             };
             state.job(job).live.full_disks.shortages.insert(host.clone(), shortage);
@@ -88,15 +97,36 @@ impl FullDisks {
     }
 
     /// Forgets the hosts that have room again, or have left the pool, and those that a job which `stands` may try again.
-    pub fn review(&mut self, hosts: &BTreeMap<HostId, HostEntry>, stands: bool, now: Instant) {
-        let retries = &self.retries;
-        self.shortages
-            .retain(|id, _| !stands || retries.get(id).is_some_and(|(_, retry_at)| now < *retry_at));
-        self.shortages.retain(|id, Shortage { free_bytes_needed, since, .. }| {
-            hosts.get(id).is_some_and(|host| {
-                host.free_bytes < Some(*free_bytes_needed) || since.elapsed() < LEFT_OUT_FOR_MIN
-            })
+    pub fn review(
+        &mut self,
+        hosts: &BTreeMap<HostId, HostEntry>,
+        stands: bool,
+        saved_step: u64,
+        now: Instant,
+    ) {
+        self.shortages.retain(|id, _| hosts.contains_key(id));
+        let may_return = |(id, shortage): &(&HostId, &Shortage)| {
+            stands && !self.was_recently_full(id, now)
+                || hosts[*id].free_bytes >= Some(shortage.free_bytes_needed)
+                    && shortage.since.elapsed() >= LEFT_OUT_FOR_MIN
+        };
+        let returning =
+            BTreeSet::from_iter(self.shortages.iter().filter(may_return).map(|(id, _)| id.clone()));
+        let shared = || self.shortages.iter().filter(|(_, it)| it.shared_after.is_some());
+        let all_return = stands
+            && shared().any(|(id, _)| returning.contains(id))
+            && shared().all(|(_, it)| it.since.elapsed() >= LEFT_OUT_FOR_MIN);
+        self.shortages.retain(|id, shortage| match shortage.shared_after {
+            Some(_) if stands => !all_return,
+            Some(step) if step == saved_step => true,
+            _ => !returning.contains(id),
         });
+    }
+
+    /// Takes in that the repairer has moved all it can of the job's state off crowded disks, so they are worth another try.
+    pub fn note_relief(&mut self) {
+        let shared = self.shortages.values_mut().filter(|it| it.shared_after.is_some());
+        shared.for_each(|shortage| shortage.free_bytes_needed = 0);
     }
 
     /// Takes in which hosts a decision has left to no job.

@@ -29,6 +29,7 @@ mod protocols;
 mod ranks;
 pub(crate) mod recoveries;
 mod schedule;
+mod stable_room;
 pub(crate) mod successor;
 pub(crate) mod suitability;
 pub(crate) mod takeover;

@@ -195,7 +195,7 @@ fn survivors_with_the_model(JobEntry { record, live }: &JobEntry, ready: &[HostI
 fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {
     for JobEntry { record, live } in state.jobs.values_mut() {
         live.avoid.retain(|_, (until, _)| now < *until);
-        live.full_disks.review(&state.hosts, live.grant.is_empty(), now);
+        live.full_disks.review(&state.hosts, live.grant.is_empty(), record.saved_step(), now);
         if record.submission.job.runs_code() || record.submission.job.spec.protocol_needed().is_some() {
             update_unsuitable(record, live, &state.hosts);
         }

@@ -3,8 +3,9 @@
 //!
 //! Invariants:
 //! - A copy is removed only after `save.copies` other hosts have each reread theirs.
-//! - No removal is sent while somebody reads the job, or while the lease has lapsed. One that a deposed leader had sent
-//!   already can leave a file one copy short, until the next pass.
+//! - No removal is sent while the lease has lapsed. One that a deposed leader had sent already can leave a file one copy short,
+//!   until the next pass.
+//! - Nor is one sent while somebody reads the job, unless the job lacks the room. A reader then looks for its state again.
 //! - A generation counts on some holders of the files that it began with. Those keep their copies while it runs.
 //! - The names that forks give to one content move together, and stay links.
 
@@ -13,15 +14,16 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::Instant;
-use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::history;
+use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 use crate::state::JobEntry;
 use crate::state::repair::disks::{Disk, Disks};
 use crate::state::repair::queue::Urgency;
+use crate::state::repair::routes::bundles;
 use crate::tasks::repair::job::JobRepair;
 use crate::tasks::repair::needs::Wanted;
 use crate::tasks::repair::spread_plan::{Content, Move, plan};
@@ -43,7 +45,7 @@ pub(super) struct Spread {
     /// Those of the names that the job's next generation would read or continue.
     needed_to_resume: BTreeSet<FileId>,
     moves: Vec<Move>,
-    crowded_disks: usize,
+    crowded_disks: BTreeSet<usize>,
 }
 
 /// Whether a job that needs `file` to resume may count on the copy that `host` has. It does on all unless the leader knows better.
@@ -66,7 +68,7 @@ impl Spread {
             Disk { is_open: disk.is_open && !failed.contains(&host.peer.id), ..disk }
         }));
         let mut history_bytes = vec![0; disks.all.len()];
-        let mut by_content = BTreeMap::new();
+        let (mut by_content, mut bundle_count) = (BTreeMap::new(), 0);
         for JobRepair { files, needs, .. } in jobs {
             let Some(manifest) = files.newest() else { continue };
             let (closed, copies) = (BTreeSet::from_iter(manifest.closed_history_files()), files.copies());
@@ -93,17 +95,31 @@ impl Spread {
                     manifest.files().chain(files.whole_forms().filter(|it| it.step == manifest.step));
                 spread.needed_to_resume.extend(newest.filter(|file| misplaced.contains(file)).cloned());
             }
+            let state = Vec::from_iter(manifest.state().filter(|it| misplaced.contains(&it.file)));
+            let holders = Vec::from_iter(state.iter().map(|it| inventory.lasting_holders(&it.file)));
+            let mut bundle_of = BTreeMap::new();
+            for bundle in bundles(holders.iter().zip(&state).map(|(on, &shard)| (&on[..], Some(shard)))) {
+                bundle_count += 1;
+                bundle_of.extend(bundle.into_iter().map(|index| (&state[index].file, bundle_count)));
+            }
             // The last are planned first. Old files are the best to move, since no log goes on from them and they last longest.
             for file in manifest.closed_history_files().chain(misplaced.into_iter().rev()) {
                 let (holders, is_closed_history) = (inventory.lasting_holders(file), closed.contains(file));
                 let key = (*file.hash().as_bytes(), holders.clone(), is_closed_history);
                 let index = *by_content.entry(key).or_insert_with(|| {
-                    let (bytes, counted_on) = (file.bytes, Vec::new());
+                    let (bytes, counted_on, bundle) = (file.bytes, Vec::new(), bundle_of.get(file).copied());
                     holders
                         .iter()
                         .filter(|_| is_closed_history)
                         .for_each(|&host| history_bytes[host] += bytes);
-                    spread.contents.push(Content { bytes, holders, counted_on, copies, is_closed_history });
+                    spread.contents.push(Content {
+                        bytes,
+                        holders,
+                        counted_on,
+                        copies,
+                        is_closed_history,
+                        bundle,
+                    });
                     spread.names.push(Vec::new());
                     spread.names.len() - 1
                 });
@@ -128,19 +144,23 @@ impl Spread {
                 disks.add(host, peak_bytes - bytes);
             }
         }
-        spread.crowded_disks = (0..disks.all.len()).filter(|&disk| disks.is_crowded(disk)).count();
+        spread.crowded_disks = (0..disks.all.len()).filter(|&disk| disks.is_crowded(disk)).collect();
         spread.moves = plan(disks, history_bytes, &spread.contents, BYTES_PER_PASS);
         spread
     }
 
-    /// Says whether any copy has moved. The repairer must hold no pins.
-    pub async fn carry_out(&self, term: &Term, inventory: &Inventory) -> bool {
+    /// Says whether any copy has moved, and which jobs' state has left a crowded disk. The repairer must hold no pins.
+    pub async fn carry_out(&self, term: &Term, inventory: &Inventory) -> (bool, BTreeSet<JobId>) {
         let deadline = Instant::now() + MOVING_TIME;
-        let carry_out =
-            async |planned| Instant::now() < deadline && self.move_copy(term, inventory, planned).await;
+        let carry_out = async |planned| {
+            (Instant::now() < deadline && self.move_copy(term, inventory, planned).await).then_some(planned)
+        };
         let moves = Vec::from_iter(self.moves.iter().map(carry_out));
-        let at_once = MOVES_AT_ONCE * (1 + self.crowded_disks);
-        stream::iter(moves).buffer_unordered(at_once).collect::<Vec<bool>>().await.contains(&true)
+        let at_once = MOVES_AT_ONCE * (1 + self.crowded_disks.len());
+        let made: Vec<Option<&Move>> = stream::iter(moves).buffer_unordered(at_once).collect().await;
+        let reliefs = made.iter().flatten().filter(|it| self.crowded_disks.contains(&it.from));
+        let state = reliefs.flat_map(|it| &self.names[it.content]).filter(|name| name.kind.is_state());
+        (made.iter().any(Option::is_some), state.map(|name| name.job.clone()).collect())
     }
 
     async fn move_copy(
@@ -153,7 +173,9 @@ impl Spread {
         let is_in_use = || {
             let is_read = |name: &FileId| {
                 let entry = &term.state().jobs[&name.job];
-                entry.pinned_steps().next().is_some()
+                let lacks_room = entry.live.full_disks.reasons().next().is_some();
+                let makes_room = lacks_room && name.kind.is_state() && self.crowded_disks.contains(&from);
+                !makes_room && entry.pinned_steps().next().is_some()
                     || self.needed_to_resume.contains(name)
                         && counts_on(entry, name, &inventory.hosts[from].peer.id)
             };

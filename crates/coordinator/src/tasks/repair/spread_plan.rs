@@ -8,6 +8,7 @@
 //! Invariants:
 //! - A move never leaves a file with fewer copies than it should have, or in fewer failure domains or on fewer stable hosts than it needs.
 //! - At most one copy of a file moves in one plan, so a reader with a list of its holders still finds the others.
+//! - The files of a gradient log leave the same disk for the same disk, so that hosts can go on with it.
 //! - Each move of history lowers the higher of two loads, so moving ends.
 
 use std::collections::BTreeMap;
@@ -31,6 +32,8 @@ pub(crate) struct Content {
     pub copies: usize,
     /// Only closed history counts toward a disk's load, and moves for that.
     pub is_closed_history: bool,
+    /// The same for contents that have the same holders, and are to stay together.
+    pub bundle: Option<usize>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -63,18 +66,24 @@ pub(crate) fn plan(
         let open = disks.all.iter().zip(history_bytes).filter(|(disk, _)| disk.is_open);
         open.map(|(disk, &history_bytes)| load(disk, history_bytes, 0)).fold(f64::INFINITY, f64::min)
     };
+    let mut routes = BTreeMap::<usize, (usize, Option<usize>)>::new();
     let mut load_min = emptiest(&disks, &history_bytes);
-    for (content, Content { bytes, holders, counted_on, copies, is_closed_history }) in
+    for (content, Content { bytes, holders, counted_on, copies, is_closed_history, bundle }) in
         contents.iter().enumerate().rev()
     {
-        let makes_room = !is_closed_history && holders.iter().any(|&disk| disks.is_crowded(disk));
+        let route = bundle.and_then(|it| routes.get(&it).copied());
+        let route = route.filter(|(from, _)| !counted_on.contains(from));
+        let makes_room =
+            route.is_some() || !is_closed_history && holders.iter().any(|&disk| disks.is_crowded(disk));
         if moved_bytes >= bytes_max && !makes_room {
             continue;
         }
         let load_with = |disk: usize, bytes: u64| load(&disks.all[disk], history_bytes[disk], bytes);
         let stays_apart = |from: usize, to: Option<usize>| disks.stays_as_safe(holders, *copies, from, to);
         let by_load = |one: &usize, other: &usize| load_with(*one, 0).total_cmp(&load_with(*other, 0));
-        let found = if holders.len() > *copies {
+        let found = if route.is_some() {
+            route.filter(|&(from, to)| (to.is_some() || holders.len() > *copies) && stays_apart(from, to))
+        } else if holders.len() > *copies {
             let surplus = holders
                 .iter()
                 .copied()
@@ -108,6 +117,7 @@ pub(crate) fn plan(
             })
         };
         let Some((from, to)) = found else { continue };
+        routes.extend(bundle.map(|bundle| (bundle, (from, to))));
         let moved_history_bytes = if *is_closed_history { *bytes } else { 0 };
         history_bytes[from] = history_bytes[from].saturating_sub(moved_history_bytes);
         disks.remove(from, *bytes);
@@ -172,6 +182,7 @@ mod tests {
                 counted_on: Vec::new(),
                 copies: 2,
                 is_closed_history: true,
+                bundle: None,
             })
             .collect()
     }
@@ -198,7 +209,7 @@ mod tests {
         ) {
             let (domains, capacities): (Vec<_>, Vec<_>) = sites.into_iter().unzip();
             let content = |(bytes, holders): (_, BTreeSet<_>)| {
-                Content { bytes, holders: Vec::from_iter(holders), counted_on: Vec::new(), copies: 2, is_closed_history: true }
+                Content { bytes, holders: Vec::from_iter(holders), counted_on: Vec::new(), copies: 2, is_closed_history: true, bundle: None }
             };
             let mut contents = Vec::from_iter(files.into_iter().map(content));
             settle(&domains, &capacities, &mut contents);
