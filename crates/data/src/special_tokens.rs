@@ -10,8 +10,8 @@ use serde_json::{Value, json};
 pub(crate) const END_OF_TEXT_SPELLINGS: [&str; 5] =
     ["<|endoftext|>", "<|end_of_text|>", "<｜end▁of▁sentence｜>", "</s>", "<eos>"];
 /// What data sets call the assistant.
-pub(crate) const ANSWER_ROLES: [&str; 9] =
-    ["assistant", "gpt", "chatgpt", "model", "bot", "chatbot", "ai", "agent", "llm"];
+pub(crate) const ANSWER_ROLES: [&str; 11] =
+    ["assistant", "gpt", "chatgpt", "bing", "bard", "model", "bot", "chatbot", "ai", "agent", "llm"];
 /// Real ones have a few hundred bytes. A longer one is exported as it is.
 const POST_PROCESSOR_BYTES_MAX: usize = 1 << 20;
 /// How byte-level tokenizers spell the zero byte.

@@ -436,6 +436,8 @@ fn only_the_split_that_is_asked_for_is_read() {
         "data/SPLIT-00000-of-00001.jsonl",
         "c4-SPLIT.00000.jsonl",
         "SPLIT/0.jsonl",
+        "split=SPLIT/0.jsonl",
+        "SPLITSet.jsonl",
         "wiki.SPLIT.raw",
         "SPLIT.npy",
     ] {
@@ -481,6 +483,44 @@ fn the_other_columns_of_token_arrays_are_no_tokens() {
     ] {
         assert_eq!(prepared(&[(corpus, &tokens), (beside, &other)], None).unwrap().0, text(), "{beside}");
     }
+}
+
+#[test]
+fn token_arrays_are_refused_beside_a_mask_that_excludes_some() {
+    let tokens = npy(text().as_bytes());
+    let of_type = |kind: &[u8; 2], values: &[u8]| {
+        let mut array = npy(values);
+        let at = array.windows(2).position(|it| it == b"u1").unwrap();
+        array[at..at + 2].copy_from_slice(kind);
+        array
+    };
+    let beside = |name, array: &[u8]| prepared(&[("input_ids.npy", &tokens), (name, array)], None);
+    for (name, kind, excluded) in [
+        ("attention_mask.npy", b"u1", 0),
+        ("labels_mask_part_0000.npy", b"b1", 0),
+        ("labels/0.npy", b"i1", (-100i8).cast_unsigned()),
+    ] {
+        assert!(
+            beside(name, &of_type(kind, &[1, 1, excluded])).unwrap_err().contains("excludes tokens"),
+            "{name}"
+        );
+        assert_eq!(beside(name, &of_type(kind, &[1, 1, 1])).unwrap().0, text());
+    }
+    for name in ["labels.npy", "special_tokens_mask.npy", "position_ids.npy"] {
+        assert_eq!(beside(name, &npy(&[0, 1, 0])).unwrap().0, text());
+    }
+}
+
+#[test]
+fn a_table_beside_its_copy_in_another_format_is_refused() {
+    let (first, second) = ("a".repeat(50), "b".repeat(50));
+    let lines = json!({"text": first}).to_string();
+    let beside = |name, text: &str| {
+        prepared(&[("train.jsonl", lines.as_bytes()), (name, format!("text\n{text}\n").as_bytes())], None)
+    };
+    assert!(beside("train.csv", &first).unwrap_err().contains("in another format"));
+    assert_eq!(beside("train.csv", &second).unwrap().0, format!("{second}\n{first}\n"));
+    assert!(beside("more.csv", &first).is_ok());
 }
 
 #[test]

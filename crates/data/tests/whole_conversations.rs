@@ -284,11 +284,66 @@ fn alpaca_sharegpt_and_completions_are_conversations() {
 }
 
 #[test]
+fn no_text_beside_a_question_is_left_out_in_silence() {
+    for (record, key) in [
+        (json!({"instruction": "Q", "context": "C", "output": "A"}), "context"),
+        (json!({"query": "Q", "input": "I", "response": "A"}), "input"),
+        (json!({"instruction": "I", "prompt": "Q", "completion": "A"}), "instruction"),
+    ] {
+        assert_refused(TEMPLATE, &record, &format!("has text under {key:?}"));
+    }
+    let built =
+        json!({"instruction": "Q ", "input": "I", "context": "", "prompt": "Q: I", "completion": "A"});
+    assert_eq!(trained(TEMPLATE, &built).unwrap(), "<user>Q: I<end><assistant>[A<end>$]");
+
+    let open = json!({"messages": [said("user", "Q"), said("assistant", "A"), said("user", "P")]});
+    for key in ["response", "completion", "output"] {
+        assert_refused(TEMPLATE, &with(open.clone(), key, "B"), "has its last answer under");
+        assert_eq!(trained(TEMPLATE, &with(plain(), key, "A")), trained(TEMPLATE, &plain()));
+    }
+}
+
+#[test]
+fn rarer_keys_and_roles_give_the_text_of_the_usual_ones() {
+    let usual = json!({"messages": [said("system", "S"), said("user", "Q"), said("assistant", "A")]});
+    let turns = [("system", "S"), ("human", "Q"), ("bing", "A")];
+    for record in [
+        json!({"system_prompt": "S", "instruction": "Q", "output": "A"}),
+        with(plain(), "system_prompt", "S"),
+        with(usual.clone(), "system_prompt", "the name of a prompt"),
+        json!({"conversations": turns.map(|(from, value)| json!({"from": from, "value": value}))}),
+        with(chat(said("user", "Q"), with(said("assistant", ""), "refusal", "A")), "system", "S"),
+    ] {
+        assert_eq!(trained(TEMPLATE, &record).unwrap(), trained(TEMPLATE, &usual).unwrap(), "{record}");
+    }
+    let cites = format!("{{% for it in documents or [] %}}{{{{ it.text }}}}{{% endfor %}}{TEMPLATE}");
+    assert!(
+        trained(&cites, &with(plain(), "documents", json!([{"text": "D"}]))).unwrap().starts_with("D<user>")
+    );
+}
+
+#[test]
+fn an_example_that_a_number_marks_as_bad_is_refused() {
+    for (record, key, bad, good) in [
+        (json!({"prompt": "Q", "completion": "A"}), "label", json!(0), json!(1)),
+        (plain(), "kto_tag", json!("0"), json!("1")),
+        (plain(), "weight", json!(0.0), json!(1.0)),
+        (plain(), "label", json!([0]), json!([1])),
+    ] {
+        assert_refused(TEMPLATE, &with(record.clone(), key, bad), key);
+        assert_eq!(trained(TEMPLATE, &with(record, key, good)), trained(TEMPLATE, &plain()));
+    }
+}
+
+#[test]
 fn token_ids_keep_their_loss_mask_and_lose_their_padding() {
     let row = json!({"input_ids": b"QQAAA__", "attention_mask": [1, 1, 1, 1, 1, 0, 0]});
     for (key, mask) in [
         ("labels", json!([-100, -100, 65, 65, 65, -100, -100])),
         ("completion_mask", json!([0, 0, 1, 1, 1, 0, 0])),
+        ("label", json!([-100, -100, 65, 65, 65, -100, -100])),
+        ("assistant_mask", json!([0, 0, 1, 1, 1, 0, 0])),
+        ("label_mask", json!([0, 0, 1, 1, 1, 0, 0])),
     ] {
         assert_eq!(trained("", &with(row.clone(), key, mask)).unwrap(), "QQ[AAA]");
     }

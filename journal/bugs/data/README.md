@@ -87,3 +87,4 @@
 | [IN4 again](in4-many-small-tables.md) | Five or more small JSON tables were read as text. |
 | [OU3 to OU8](ou3-ou8-conversations-trained-wrongly.md) | Conversations lost text, got a second generation prompt, or ignored the keys of other trainers. |
 | [OU11 to OU14](ou11-ou14-files-that-are-not-the-corpus.md) | Test splits, masks, backups and raw JSON were trained on. |
+| [More of both](more-keys-masks-and-splits.md) | A `context`, a rejected example, a mask in an array and `split=test` were not heeded. |

@@ -1,6 +1,6 @@
 //! What a record means as a conversation.
 //!
-//! Invariant: each key by which OpenAI's format, TRL, Axolotl, LLaMA-Factory, ms-swift or torchtune changes a
+//! Invariant: each key by which OpenAI's format, TRL, Axolotl, LLaMA-Factory, ms-swift, ERNIEKit or torchtune changes a
 //! conversation's text or loss is heeded or refused. Every error completes a sentence that starts with the record's place.
 
 use super::jinja::{self, Value};
@@ -11,22 +11,31 @@ use crate::special_tokens::ANSWER_ROLES;
 pub(super) const PAIRS: [(&str, &str); 3] =
     [("prompt", "completion"), ("instruction", "output"), ("query", "response")];
 /// The keys of a record that count beside its messages.
-pub(super) const KEYS: [&str; 14] = [
+pub(super) const KEYS: &[&str] = &[
     TOOLS_FIELD,
     "functions",
+    "documents",
     "system",
+    "system_prompt",
     "history",
     "prompt",
     "instruction",
     "input",
     "query",
+    "context",
     "chat_template_kwargs",
     "enable_thinking",
     "loss_scale",
     "label",
     "kto_tag",
+    "weight",
     "chosen",
+    "completion",
+    "output",
+    "response",
 ];
+/// Beside a question, these hold more of it.
+const QUESTION_KEYS: [&str; 4] = ["instruction", "input", "query", "context"];
 /// These keys of a record hold what is no text.
 pub(super) const MEDIA_KEYS: [&str; 6] = ["image", "images", "video", "videos", "audio", "audios"];
 /// A message may have its reasoning under any of these.
@@ -87,7 +96,7 @@ impl<'t> Dialogue<'t> {
         if let Some(at) = dialogue.variables.iter().position(|(name, _)| name == TOOLS_FIELD) {
             dialogue.tools = dialogue.variables.remove(at).1;
         }
-        dialogue.check_is_an_example(record).map(|()| dialogue)
+        dialogue.check_is_an_example(record, field).map(|()| dialogue)
     }
 
     /// Names a message, and goes on with `problem`.
@@ -97,17 +106,24 @@ impl<'t> Dialogue<'t> {
         format!("has a message with the role {role:?}{number} {problem}")
     }
 
-    fn check_is_an_example(&self, record: &Value) -> Result<(), String> {
-        // A cell of CSV is always a text.
-        let is_false = |key: &&str| match record.field(key) {
-            Some(Value::Text(text)) => text.eq_ignore_ascii_case("false"),
-            value => matches!(value, Some(Value::Boolean(false))),
+    fn check_is_an_example(&self, record: &Value, field: &str) -> Result<(), String> {
+        let answers = self.messages.iter().filter(|it| is_answer(it)).count();
+        // Elsewhere than in TRL's layout, a `label` that is a number names a class. ERNIEKit has one for each answer.
+        let is_bad = |key: &&str| match record.field(key) {
+            Some(Value::List(flags)) => {
+                flags.len() == answers && flags.iter().any(|it| is_false(it) || is_zero(it))
+            }
+            Some(flag) => is_false(flag) || is_zero(flag) && (*key != "label" || field == "completion"),
+            None => false,
         };
-        if let Some(key) = ["label", "kto_tag"].into_iter().find(is_false) {
+        if let Some(key) = ["label", "kto_tag", "weight"].into_iter().find(is_bad) {
             return Err(format!("is marked as a bad example by {key:?}; remove such records, or that key"));
         }
-        if present(record, "chosen").is_some() && !self.messages.last().is_some_and(is_answer) {
-            return Err(r#"has its last answer under "chosen"; append that to the messages"#.into());
+        let mut answer_keys = PAIRS.into_iter().map(|it| it.1).chain(["chosen"]);
+        if let Some(key) = answer_keys.find(|key| *key != field && present(record, key).is_some())
+            && !self.messages.last().is_some_and(is_answer)
+        {
+            return Err(format!("has its last answer under {key:?}; append that to the messages"));
         }
         match present(record, "loss_scale") {
             Some(scale) if scale.as_text() != Some("default") => {
@@ -117,6 +133,17 @@ impl<'t> Dialogue<'t> {
             _ => Ok(()),
         }
     }
+}
+
+/// A cell of CSV is always a text.
+fn is_false(value: &Value) -> bool {
+    matches!(value, Value::Boolean(false))
+        || value.as_text().is_some_and(|it| it.eq_ignore_ascii_case("false"))
+}
+
+fn is_zero(value: &Value) -> bool {
+    matches!(value, Value::Integer(0) | Value::Float(0.0))
+        || value.as_text().is_some_and(|it| it.parse() == Ok(0.0))
 }
 
 pub(super) fn role<'a>(message: &'a Value) -> &'a str {
@@ -162,13 +189,26 @@ fn question<'t>(record: &Value<'t>, field: &str) -> Result<Vec<Value<'t>>, Strin
     };
     // Alpaca's `input` follows its instruction on a line of its own, as in LLaMA-Factory and ms-swift.
     let input = present(record, "input").filter(|_| key == "instruction");
-    match (present(record, key), input) {
-        (Some(Value::Text(first)), Some(Value::Text(second))) => {
-            turns(&format!("{first}\n{second}").into(), "user")
+    let question = match (present(record, key), input) {
+        (Some(Value::Text(first)), Some(Value::Text(second))) => format!("{first}\n{second}").into(),
+        (Some(question), None) | (None, Some(question)) => question.clone(),
+        (Some(_), Some(_)) => {
+            return Err(r#"has an "instruction" or an "input" that is no text; repair it"#.into());
         }
-        (Some(question), None) | (None, Some(question)) => turns(question, "user"),
-        (Some(_), Some(_)) => Err(r#"has an "instruction" or an "input" that is no text; repair it"#.into()),
-        (None, None) => Err(format!("has an answer under {field:?}, but no {key:?}; repair or remove it")),
+        (None, None) => {
+            return Err(format!("has an answer under {field:?}, but no {key:?}; repair or remove it"));
+        }
+    };
+    // Trainers differ in where they put these, and a prompt has often been built from them already.
+    let is_left_out = |other: &&str| {
+        let more = record.field(other).and_then(Value::as_text);
+        question.as_text().zip(more).is_some_and(|(question, more)| !question.contains(more.trim()))
+    };
+    match QUESTION_KEYS.into_iter().find(is_left_out) {
+        Some(other) => {
+            Err(format!("has text under {other:?} that its {key:?} lacks; join the two, or remove that key"))
+        }
+        None => turns(&question, "user"),
     }
 }
 
@@ -218,7 +258,10 @@ fn normalized<'t>(message: &Value<'t>) -> Result<Value<'t>, String> {
     let is_present = |value: &&Value| !matches!(value, Value::None);
     let reasoning = REASONING_KEYS[..3].iter().find_map(|key| message.field(key).filter(is_present));
     let alias = |key: &str| reasoning.map(|text| (key.into(), text.clone()));
-    let own = pairs.iter().filter(|(_, value)| is_present(&value)).cloned();
+    // An empty content would hide the refusal that takes its place.
+    let has_only_a_refusal = present(message, "refusal").is_some() && present(message, "content").is_none();
+    let counts = |key: &Value| !has_only_a_refusal || key.as_text() != Some("content");
+    let own = pairs.iter().filter(|(key, value)| is_present(&value) && counts(key)).cloned();
     Value::map(alias("thinking").into_iter().chain(own).chain(alias("reasoning_content")))
         .map_err(|error| error.to_string())
 }
@@ -239,11 +282,13 @@ fn history<'t>(record: &Value<'t>) -> Result<Vec<Value<'t>>, String> {
     }
 }
 
-/// The message that the record's `system` stands for, unless `first` is that already.
+/// The message that the record's `system` stands for, unless `first` is that already. A `system_prompt` gives way to both.
 fn system_message<'t>(record: &Value<'t>, first: Option<&Value>) -> Result<Option<Value<'t>>, String> {
-    let Some(system) = present(record, "system") else { return Ok(None) };
+    let first = first.filter(|it| role(it) == "system");
+    let prompt = present(record, "system_prompt").filter(|it| first.is_none() && it.as_text().is_some());
+    let Some(system) = present(record, "system").or(prompt) else { return Ok(None) };
     let text = system.as_text().ok_or(r#"has a "system" that is no text; repair or remove it"#)?;
-    match first.filter(|it| role(it) == "system").map(|it| it.field("content").and_then(Value::as_text)) {
+    match first.map(|it| it.field("content").and_then(Value::as_text)) {
         None => Ok(Some(message("system", system.clone()))),
         Some(Some(own)) if own.trim() == text.trim() => Ok(None),
         Some(_) => Err(r#"has both a "system" and another system message; remove one of them"#.into()),
@@ -276,6 +321,9 @@ fn as_tool<'t>(function: &Value<'t>) -> Value<'t> {
 fn variables<'t>(record: &Value<'t>) -> Result<Vec<(String, Value<'t>)>, String> {
     let mut variables =
         Vec::from_iter(present(record, "enable_thinking").map(|it| ("enable_thinking".into(), it.clone())));
+    if let Some(documents @ Value::List(_)) = present(record, "documents").map(decoded) {
+        variables.push(("documents".into(), documents));
+    }
     match present(record, "chat_template_kwargs").map(decoded) {
         None => {}
         Some(Value::Map(pairs)) => {

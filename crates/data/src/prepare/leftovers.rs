@@ -1,8 +1,12 @@
 //! What downloads, editors and caches leave beside a corpus: unfinished files, and further copies of its own.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
+use serde_json::Value;
+
 use super::files::{Format, InputFile};
+use super::records::{self, Record};
 use super::source::is_among;
 use crate::DataError;
 
@@ -38,6 +42,30 @@ pub(super) fn without_leftovers(
     let (copies, files): (Vec<_>, _) = files.into_iter().partition(is_copy);
     copies.iter().for_each(|file| on_skip(&file.path, "a backup or a temporary copy"));
     Ok(files)
+}
+
+/// Data sets are often published in several formats. Reading two would also train on what is held out.
+pub(super) fn refuse_conversions(files: &[InputFile], field: Option<&str>) -> Result<(), DataError> {
+    let first = |file| -> Result<Option<Value>, DataError> {
+        Ok(records::read(file, field, &|_| ()).next().transpose()?.map(|(_, record)| match record {
+            Record::Document(text) => String::from_utf8_lossy(&text).into(),
+            Record::Conversation(it) => serde_json::from_str::<Value>(&it.json)
+                .map_or(it.json.into(), |mut record| record[it.field].take()),
+            Record::Tokens(row) => row.into_iter().map(|it| it.0).collect(),
+        }))
+    };
+    let mut by_stem = BTreeMap::new();
+    for file in files.iter().filter(|file| file.format != Format::Text) {
+        let plain = if file.suffix().1 { file.path.with_extension("") } else { file.path.clone() };
+        if is_among(&file.suffix().0, DATA_SUFFIXES)
+            && let Some(other) = by_stem.insert(plain.with_extension(""), file)
+            && first(file)?.zip(first(other)?).is_some_and(|(one, other)| one == other)
+        {
+            let problem = format!("is {} in another format; move one of the two away", other.path.display());
+            return Err(DataError::bad_input(&file.path, problem));
+        }
+    }
+    Ok(())
 }
 
 /// As in `a.jsonl.part`.

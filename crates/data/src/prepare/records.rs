@@ -231,9 +231,8 @@ fn parse_json(json: &[u8], field: Option<&str>) -> Result<Option<Record>, String
         messages if messages.starts_with('[') || is_an_answer(given, field) => {
             let is_present = |key: &&str| !["null", NOT_FINITE, "[]", "\"\""].contains(&value_of(key));
             MEDIA_KEYS.into_iter().find(is_present).map_or(Ok(()), refuse_media)?;
-            let others = KEYS
-                .into_iter()
-                .filter(|key| *key != field && !["null", NOT_FINITE].contains(&value_of(key)));
+            let others =
+                KEYS.iter().filter(|key| **key != field && !["null", NOT_FINITE].contains(&value_of(key)));
             let others = String::from_iter(others.map(|key| format!(r#","{key}":{}"#, value_of(key))));
             let json = format!("{{{}:{messages}{others}}}", Value::from(field));
             if !finite.is_empty() && json.contains(NOT_FINITE) {
@@ -378,7 +377,7 @@ fn parquet<'a>(
     let is_pair = is_an_answer(given, field);
     let is_beside = |name| {
         (has_lists || is_pair)
-            && KEYS.iter().chain(&MEDIA_KEYS).chain(&token_rows::KEYS).any(|key| *key == name)
+            && KEYS.iter().chain(&MEDIA_KEYS).chain(token_rows::KEYS).any(|key| *key == name)
     };
     let columns = schema.get_fields().iter().filter(|column| is_read(column) || is_beside(column.name()));
     let projection = Type::group_type_builder(schema.name())

@@ -100,6 +100,7 @@ impl Source {
         // These come last, so that they do not crowd out the others where only a few are named.
         empty.iter().for_each(|file| on_skip(&file.path, "empty"));
         check_is_the_corpus(place, &readable, &unreadable)?;
+        super::leftovers::refuse_conversions(&readable, field)?;
         let (kind, source): (_, fn(_) -> _) = match first_record(&readable, field)? {
             Some(Record::Conversation(_)) => ("conversations", Self::Chat),
             Some(Record::Tokens(_)) => ("token ids", Self::TokenRows),

@@ -16,7 +16,7 @@ const TRAIN: &str = "train";
 const ALL: &str = "all";
 const WORDS: [(&str, &[&str]); 3] = [
     (TRAIN, &["train", "training"]),
-    ("validation", &["validation", "valid", "dev", "val"]),
+    ("validation", &["validation", "valid", "dev", "val", "heldout", "holdout"]),
     ("test", &["test", "testing", "eval", "evaluation"]),
 ];
 /// As the hub names them.
@@ -99,7 +99,8 @@ fn shard_name(path: &[String]) -> Option<&str> {
 
 fn by_word(name: &str) -> Option<&'static str> {
     let name = name.to_lowercase();
-    let words = name.split(|it: char| it.is_ascii_digit() || "-._ ".contains(it));
+    let words = name.split(|it: char| it.is_ascii_digit() || "-._ =".contains(it));
+    let words = words.map(|word| word.strip_suffix("set").unwrap_or(word));
     WORDS.into_iter().find(|(_, spellings)| words.clone().any(|it| spellings.contains(&it))).map(|it| it.0)
 }
 

@@ -3,14 +3,15 @@
 //! Tokens are taken as they are, with nothing added between documents. Headers and indices are checked against the
 //! sizes of the files before any token is read, and every token against the vocabulary.
 
-use std::io::{self, Read};
+use std::io::{self, BufReader, Read};
 use std::iter;
 use std::path::Path;
 
-use npyz::{DType, Endianness, NpyHeader, Order, TypeChar};
+use npyz::{DType, Endianness, NpyHeader, Order, TypeChar, TypeStr};
 
 use super::files::{InputFile, OnRead};
 use super::source::is_among;
+use super::token_rows::IGNORED;
 use crate::DataError;
 
 const RUN_TOKENS: u64 = 1 << 20;
@@ -33,6 +34,14 @@ struct Integer {
 }
 
 impl Integer {
+    fn of(kind: &TypeStr) -> Self {
+        Self {
+            bytes: kind.size_field(),
+            is_signed: kind.type_char() == TypeChar::Int,
+            is_big_endian: kind.endianness() == Endianness::Big,
+        }
+    }
+
     fn decode(self, bytes: &[u8]) -> i128 {
         let shift_in = |value: i128, byte: &u8| value << 8 | i128::from(*byte);
         let value =
@@ -59,7 +68,10 @@ impl TokenArray {
         let has_tokens = files.iter().any(is_of_tokens);
         for (number, file) in files.iter().enumerate() {
             match file.extension().as_str() {
-                "npy" if has_tokens && is_side_array(file) => continue,
+                "npy" if has_tokens && is_side_array(file) => {
+                    check_excludes_nothing(place, file)?;
+                    continue;
+                }
                 "npy" => arrays.push(Self::npy(file)?),
                 "idx" => {
                     let is_upper_case = file.path.extension().is_some_and(|it| it == "IDX");
@@ -90,11 +102,9 @@ impl TokenArray {
         let header = NpyHeader::from_reader(&mut reader)
             .map_err(|error| refuse(format!("has no NumPy header ({error}); write it with numpy.save")))?;
         let integer = match header.dtype() {
-            DType::Plain(kind) if matches!(kind.type_char(), TypeChar::Int | TypeChar::Uint) => Integer {
-                bytes: kind.size_field(),
-                is_signed: kind.type_char() == TypeChar::Int,
-                is_big_endian: kind.endianness() == Endianness::Big,
-            },
+            DType::Plain(kind) if matches!(kind.type_char(), TypeChar::Int | TypeChar::Uint) => {
+                Integer::of(&kind)
+            }
             other => {
                 return Err(refuse(format!("holds {}, and not integers; save token ids", other.descr())));
             }
@@ -202,6 +212,33 @@ pub(super) fn outside(token: impl std::fmt::Display, vocab: usize) -> String {
 
 fn name_within(place: &Path, file: &InputFile) -> String {
     file.path.strip_prefix(place).unwrap_or(&file.path).to_string_lossy().to_lowercase()
+}
+
+/// A side array is skipped, so the prompts or the padding that it marks would be trained on.
+fn check_excludes_nothing(place: &Path, file: &InputFile) -> Result<(), DataError> {
+    let name = name_within(place, file);
+    let has_word = |words| name.split(|it: char| !it.is_ascii_alphabetic()).any(|it| is_among(it, words));
+    let excluded = match (has_word("mask masks"), has_word("label labels")) {
+        (true, _) if !has_word("special") => 0,
+        (false, true) => IGNORED,
+        _ => return Ok(()),
+    };
+    let unreadable = |error| file.unreadable(error);
+    let mut reader = BufReader::new(file.open_at(0).map_err(unreadable)?);
+    let header = NpyHeader::from_reader(&mut reader).map_err(unreadable)?;
+    let DType::Plain(kind) = header.dtype() else { return Ok(()) };
+    // A zero has the same bytes in every type.
+    let integer @ Integer { bytes: 1..=8, .. } = Integer::of(&kind) else { return Ok(()) };
+    let mut value = vec![0; integer.bytes as usize];
+    for _ in 0..header.len() {
+        reader.read_exact(&mut value).map_err(unreadable)?;
+        if integer.decode(&value) == i128::from(excluded) {
+            let problem = "excludes tokens from the loss, which a source of arrays cannot do; save records with \
+                           `input_ids` and `labels` as Parquet or JSON, or move it away to train on every token";
+            return Err(DataError::bad_input(&file.path, problem));
+        }
+    }
+    Ok(())
 }
 
 /// What the last telling word of its path says, as in `tokens_lengths_07.npy` or `attention_mask/0.npy`.

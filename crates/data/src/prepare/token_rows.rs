@@ -7,12 +7,24 @@ use super::records::{self, Fields, Record};
 use crate::DataError;
 
 const ATTENTION_MASK: &str = "attention_mask";
-const LABELS: &str = "labels";
+/// The collators of transformers take the others for the first.
+const LABELS: [&str; 3] = ["labels", "label", "label_ids"];
 /// The keys of a record that count beside its tokens.
-pub(super) const KEYS: [&str; 5] =
-    [ATTENTION_MASK, LABELS, "completion_mask", "assistant_masks", "loss_mask"];
+pub(super) const KEYS: &[&str] = &[
+    ATTENTION_MASK,
+    LABELS[0],
+    LABELS[1],
+    LABELS[2],
+    "completion_mask",
+    "assistant_masks",
+    "assistant_mask",
+    "loss_mask",
+    "loss_masks",
+    "label_mask",
+    "labels_mask",
+];
 /// The label of a token without a loss.
-const IGNORED: i64 = -100;
+pub(super) const IGNORED: i64 = -100;
 
 /// Each token, and whether it has a loss.
 pub(super) type TokenRow = Vec<(u32, bool)>;
@@ -24,7 +36,8 @@ pub(super) fn parse(record: &Fields, field: &str) -> Result<TokenRow, String> {
         format!("has a list under {field:?} that holds neither token ids nor messages; use --field")
     })?;
     let (mut has_loss, mut is_kept) = (vec![true; tokens.len()], vec![true; tokens.len()]);
-    for (key, json) in KEYS.into_iter().filter(|key| *key != field).filter_map(|key| Some((key, list(key)?)))
+    for (key, json) in
+        KEYS.iter().copied().filter(|key| *key != field).filter_map(|key| Some((key, list(key)?)))
     {
         let values = serde_json::from_str::<Vec<i64>>(&json.replace("true", "1").replace("false", "0"));
         let values = values.ok().filter(|it| it.len() == tokens.len());
@@ -33,7 +46,7 @@ pub(super) fn parse(record: &Fields, field: &str) -> Result<TokenRow, String> {
         })?;
         let flags = if key == ATTENTION_MASK { &mut is_kept } else { &mut has_loss };
         for ((flag, value), token) in flags.iter_mut().zip(values).zip(&tokens) {
-            let (no, yes) = if key == LABELS { (IGNORED, i64::from(*token)) } else { (0, 1) };
+            let (no, yes) = if LABELS.contains(&key) { (IGNORED, i64::from(*token)) } else { (0, 1) };
             if value != no && value != yes {
                 return Err(format!(
                     "has {value} in {key:?}, where only {no} or {yes} fits its token; repair or remove them"
