@@ -81,3 +81,21 @@ def test_a_fork_that_is_restored_from_the_archive_keeps_the_settings_of_a_folder
     assert {key: getattr(model.generation_config, key) for key in generation} == generation
     assert {key: getattr(tokenizer, key) for key in TOKENIZER} == TOKENIZER
     assert tokenizer.chat_template == TEMPLATE
+
+
+@pytest.mark.parametrize("place", ["files", "config"])
+def test_an_export_keeps_every_chat_template_of_its_folder(tmp_path, place):
+    base, text, data, out = (tmp_path / name for name in ("base", "text", "data", "out"))
+    sources = {"json": Path(sysconfig.get_path("stdlib")) / "json"}
+    trimtab.prepare(text, sources, vocab=300)
+    published.save("glm-4.5", base)
+    tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_file=str(text / "tokenizer.json"))
+    tokenizer.chat_template = {name: name + TEMPLATE for name in ("default", "tool_use", "rag")}
+    tokenizer.save_pretrained(base, save_jinja_files=place == "files")
+    trimtab.prepare(data, sources, tokenizer=base)
+    (tmp_path / "job.toml").write_text(
+        'steps = 1\ntokens_per_step = 128\neval.tokens = 64\nmodel.seq_len = 32\ndata.path = "data"\ninit.path = "base"'
+    )
+    _program.run("run", str(tmp_path / "job.toml"), "--hosts=1", f"--dir={tmp_path / 'run'}")
+    _program.run("export", "job", str(out), f"--dir={tmp_path / 'run'}")
+    assert transformers.AutoTokenizer.from_pretrained(out).chat_template == tokenizer.chat_template

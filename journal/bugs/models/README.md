@@ -48,3 +48,4 @@
 | [CA9](ca9-a-forks-rounded-base.md) | The export of a fork's adapters did not see that its base was rounded. |
 | [OU9, OU10](ou9-ou10-keys-of-other-readers.md) | transformers 4 and vLLM computed another model from an export. |
 | [What an export lost](what-an-export-lost-of-its-base.md) | An export lost its base's BOS token and side files, and gained tensors of zeros. |
+| [Further templates](further-chat-templates.md) | An export lost a chat template such as `rag`. |

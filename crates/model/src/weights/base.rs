@@ -18,7 +18,10 @@ type Keys = Map<String, Value>;
 /// A quarter of what a stored job file may hold.
 const BYTES_MAX: usize = 64 << 10;
 const TEMPLATE_FILE: &str = "chat_template.jinja";
-const TOOL_USE_FILE: &str = "additional_chat_templates/tool_use.jinja";
+/// The names that published models give their chat templates. A data set stores the first two.
+const DEFAULT: &str = "default";
+const TOOL_USE: &str = "tool_use";
+const RAG: &str = "rag";
 const TEMPLATE: &str = "chat_template";
 const CONTEXT: &str = "max_position_embeddings";
 pub(super) const EOS: &str = "eos_token_id";
@@ -56,7 +59,7 @@ pub struct AdaptedFolder {
 }
 
 impl BaseModel {
-    /// The folder's chat template is kept only if the job's data has none. `path` is where the job finds the folder, and
+    /// The data's chat templates take the place of the folder's of those names. `path` is where the job finds the folder, and
     /// `pads_left` is the default of its tokenizer's class.
     pub fn read(
         folder: &ModelFolder,
@@ -74,11 +77,17 @@ impl BaseModel {
         if pads_left {
             tokenizer.entry("padding_side").or_insert(json!("left"));
         }
-        if data_has_template {
-            tokenizer.remove(TEMPLATE);
-        } else if let Some(template) = folder.text_in(TEMPLATE_FILE)? {
-            let both = |tool_use| json!([{"name": "default", "template": template}, {"name": "tool_use", "template": tool_use}]);
-            tokenizer.insert(TEMPLATE.into(), folder.text_in(TOOL_USE_FILE)?.map_or(json!(template), both));
+        if let Some(template) = folder.text_in(TEMPLATE_FILE)? {
+            let mut named = vec![json!({"name": DEFAULT, "template": template})];
+            for name in [TOOL_USE, RAG] {
+                let other = folder.text_in(&format!("additional_chat_templates/{name}.jinja"))?;
+                named.extend(other.map(|it| json!({"name": name, "template": it})));
+            }
+            tokenizer.insert(TEMPLATE.into(), if named.len() > 1 { json!(named) } else { json!(template) });
+        }
+        if data_has_template && let Some(Value::Array(mut named)) = tokenizer.remove(TEMPLATE) {
+            named.retain(|it| it["name"] != DEFAULT && it["name"] != TOOL_USE);
+            tokenizer.extend((!named.is_empty()).then(|| (TEMPLATE.into(), json!(named))));
         }
         // transformers writes 10^30 for a tokenizer without a limit.
         tokenizer.retain(|_, value| !value.is_f64());
@@ -177,9 +186,16 @@ impl BaseModel {
 
     pub(super) fn add_to_tokenizer_config(&self, config: &mut Value) {
         for (key, value) in keys(&self.tokenizer_config) {
-            // The data's chat template may begin with another.
-            if key != BOS || config.get(BOS).is_none() {
-                config[key] = value;
+            match (key.as_str(), value, config.get(&key)) {
+                // The data's chat template may begin with another.
+                (BOS, _, Some(_)) => {}
+                (TEMPLATE, Value::Array(others), Some(own))
+                    if others.iter().all(|it| it["name"] != DEFAULT) =>
+                {
+                    let alone = || vec![json!({"name": DEFAULT, "template": own})];
+                    config[key] = json!([own.as_array().cloned().unwrap_or_else(alone), others].concat());
+                }
+                (_, value, _) => config[key] = value,
             }
         }
     }
