@@ -106,6 +106,7 @@ impl JobSpec {
         (spec.data.truncated_share, spec.data.stop_tokens, spec.data.doubt) = (None, None, None);
         spec.eval.digests.clear();
         spec.pin_rules();
+        spec.sum_up_rules();
         spec.to_toml()
     }
 

@@ -236,6 +236,13 @@ impl JobSpec {
         }
     }
 
+    /// Makes the number the whole answer for a job that names rules by their earlier keys, so that it alone repeats the job.
+    pub(crate) fn sum_up_rules(&mut self) {
+        if self.rules.has_keys() {
+            self.rules.number = Some(self.rules.number());
+        }
+    }
+
     /// Whether `edited` has other rules by its owner's wish, and not only because others matter to it.
     pub(crate) fn is_asked_for_other_rules(&self, edited: &Self) -> bool {
         let differing = self.rules.of_result().number() ^ edited.rules.of_result().number();

@@ -61,6 +61,8 @@ fn a_job_of_79db17ff_keeps_any_mix_of_its_keys() {
         {
             assert_eq!(Job::bind(sent, &data).unwrap().fingerprint(), saved.fingerprint());
         }
+        let reported = saved.spec.to_report().parse::<toml::Table>().unwrap();
+        assert_eq!(reported["rules"].as_integer(), Some(number.cast_signed()));
         assert_eq!(fork(&saved, "steps=20").spec.rules, saved.spec.rules);
         assert_eq!(fork(&saved, "rules=45").spec.rules.number(), 45);
     }
