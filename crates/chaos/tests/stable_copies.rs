@@ -202,14 +202,15 @@ fn second_copies_return_to_the_spot_hosts_and_leave_room_for_saves() {
 
 const SPOT_HOSTS: [Node; 5] = [3, 4, 5, 6, 7];
 
-/// Runs `script` on a job with a gradient log and on one without. Their three stable hosts only store, and have the room that
-/// admission asks for, which is a sum.
-fn on_the_admitted_room(script: impl Fn(&mut Scripted<'_>)) {
-    for (form, percents) in [
-        ("save.snapshot_every=8", [35, 35, 35]),
-        ("save.snapshot_every=8", [21, 35, 49]),
-        ("save.snapshot_every=1", [37, 37, 37]),
-    ] {
+/// How a job saves, and the percentage of the admitted room that each stable host has.
+type Layout = (&'static str, [u64; 3]);
+const LOGGED: [Layout; 2] =
+    [("save.snapshot_every=8", [35, 35, 35]), ("save.snapshot_every=8", [21, 35, 49])];
+const WHOLE: Layout = ("save.snapshot_every=1", [37, 37, 37]);
+
+/// Runs `script` on a job for each of the `layouts`. Its three stable hosts only store.
+fn on_the_admitted_room(layouts: &[Layout], script: impl Fn(&mut Scripted<'_>)) {
+    for &(form, percents) in layouts {
         let model = ["model.experts=24", "model.expert_width=256"];
         let settings =
             [&model[..], &[form, "save.keep_every=0", "save.rollback_share=0", "min_hosts=1"]].concat();
@@ -244,23 +245,35 @@ fn assert_saves_each_step_in_time(cluster: &mut Scripted<'_>, steps: u64) {
     }
 }
 
+fn lose_all_spot_hosts_five_times(cluster: &mut Scripted<'_>) {
+    for (returning, pause_ms, steps) in [(5, 0, 10), (5, 700, 1), (1, 0, 10), (2, 3000, 2), (4, 0, 10)] {
+        lose_all_spot_hosts(cluster);
+        for &host in &SPOT_HOSTS[..returning] {
+            cluster.revive(host);
+            cluster.wait(pause_ms);
+        }
+        assert_saves_each_step_in_time(cluster, steps);
+    }
+}
+
 #[test]
 fn a_job_goes_on_in_the_admitted_room_however_often_all_spot_hosts_are_lost() {
-    on_the_admitted_room(|cluster| {
-        for (returning, pause_ms, steps) in [(5, 0, 10), (5, 700, 1), (1, 0, 10), (2, 3000, 2), (4, 0, 10)] {
-            lose_all_spot_hosts(cluster);
-            for &host in &SPOT_HOSTS[..returning] {
-                cluster.revive(host);
-                cluster.wait(pause_ms);
-            }
-            assert_saves_each_step_in_time(cluster, steps);
-        }
+    on_the_admitted_room(&LOGGED, lose_all_spot_hosts_five_times);
+}
+
+#[test]
+#[should_panic(expected = "it stood")]
+fn a_job_without_a_log_goes_on_in_the_admitted_room() {
+    on_the_admitted_room(&[WHOLE], |cluster| {
+        lose_all_spot_hosts_five_times(cluster);
+        let generations = cluster.job("job").unwrap().generation;
+        assert!(generations <= 20, "it stood still for {generations} restarts");
     });
 }
 
 #[test]
 fn a_job_that_was_paused_and_stored_whole_goes_on_in_the_admitted_room() {
-    on_the_admitted_room(|cluster| {
+    on_the_admitted_room(&[LOGGED[0], LOGGED[1], WHOLE], |cluster| {
         for loses_spot_hosts in [false, true] {
             assert!(cluster.order(Order::Pause, 25_000));
             cluster.wait(30_000);
@@ -359,6 +372,18 @@ fn a_copy_that_is_known_to_be_damaged_lets_no_host_leave() {
     assert_hands_over_the_only_good_copies(|cluster, _, partner| {
         let mut files = cluster.files(partner);
         files.iter_mut().filter(|(name, _)| name.ends_with(".shard")).for_each(|(_, it)| it.truncate(1));
+        cluster.replace_files(partner, files);
+    });
+}
+
+#[test]
+#[should_panic(expected = "is lost")]
+fn a_copy_whose_damage_nobody_has_found_lets_no_host_leave() {
+    assert_hands_over_the_only_good_copies(|cluster, _, partner| {
+        let mut files = cluster.files(partner);
+        for (_, bytes) in files.iter_mut().filter(|(name, _)| name.ends_with(".shard")) {
+            *bytes = Vec::from_iter(bytes.iter().map(|byte| !byte)).into();
+        }
         cluster.replace_files(partner, files);
     });
 }

@@ -31,5 +31,5 @@ By calculation the figure was also short by one save's snapshots: a generation t
 - Admission asks for an eighth of the state more if there is a log, which is under 5% of its figure.
 - Tight disks get more and smaller files.
 - The first save after a loss of all spot hosts may still meet a disk that second copies have filled, which costs a restart or a few.
-- A job without a log holds three whole steps, so it has no slack in the admitted room. On 1.11 times that, the simulator's job restarted about 20 times in five losses, but saved each step within 30 s.
+- A job without a log holds three whole steps, so it has no slack in the admitted room. On 1.11 times that, the simulator's job restarted about 20 times in five losses, and in another run stood for 121 s, since the wait for a retry doubles and is never reset. That is open: `a_job_without_a_log_goes_on_in_the_admitted_room`. Resetting it at a saved step, and admitting a fourth step, have not been tried.
 - A `verify` or a fork that runs while a job's state moves off full disks may miss a copy, and must be repeated.
