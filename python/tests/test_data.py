@@ -314,7 +314,9 @@ def test_messages_beside_a_text_are_not_dropped(text, file, tmp_path, chat_token
 
 @pytest.mark.parametrize("file", ["docs.jsonl", "docs.parquet"])
 @pytest.mark.parametrize("messages", [[], ["a"], [QUESTION, ANSWER]])
-def test_documents_with_messages_may_be_prepared_beside_conversations(messages, file, tmp_path, chat_tokenizer):
+def test_documents_with_messages_may_be_prepared_beside_conversations(
+    messages, file, tmp_path, chat_tokenizer
+):
     records = [{"text": "A text.", "messages": messages}] * 20
     write_jsonl(tmp_path / "docs.jsonl", records)
     pd.DataFrame(records).to_parquet(tmp_path / "docs.parquet")
@@ -341,13 +343,17 @@ ENCODED_RECORDS = {
 def test_messages_and_tools_that_are_json_text_are_refused(name, file, tmp_path, chat_tokenizer):
     write_jsonl(tmp_path / "chat.jsonl", [ENCODED_RECORDS[name]] * 20)
     pd.DataFrame([ENCODED_RECORDS[name]] * 20).to_parquet(tmp_path / "chat.parquet")
-    template = "{% for it in tools %}{{ it | tojson }}{% endfor %}{% for m in messages %}{{ m.content }}{% endfor %}"
+    template = (
+        "{% for it in tools %}{{ it | tojson }}{% endfor %}{% for m in messages %}{{ m.content }}{% endfor %}"
+    )
     with pytest.raises(trimtab.BadInput, match="1 has .*JSON text"):
         prepared_chat(tmp_path, chat_tokenizer, template, tmp_path / file)
 
 
 @pytest.mark.parametrize("tools", ["[]", "null", "none", json.dumps([TOOL]), [json.dumps(TOOL)]])
-def test_tools_that_are_text_are_refused_only_if_they_change_the_conversation(tools, tmp_path, chat_tokenizer):
+def test_tools_that_are_text_are_refused_only_if_they_change_the_conversation(
+    tools, tmp_path, chat_tokenizer
+):
     source = write_jsonl(tmp_path / "chat.jsonl", [{"messages": [QUESTION, ANSWER], "tools": tools}] * 20)
     template = ROLES_AND_CONTENTS
     with pytest.raises(trimtab.BadInput, match="1 has tools that are not"):
@@ -716,9 +722,13 @@ def test_the_export_of_one_expert_with_sigmoid_gates_runs_in_transformers_and_st
 
 @pytest.mark.parametrize("kind", ["csv", "parquet"])
 def test_a_table_of_instructions_gives_conversations(tmp_path, chat_tokenizer, kind):
-    table = pd.DataFrame([{"instruction": QUESTION["content"], "input": None, "output": ANSWER["content"]}] * 20)
+    table = pd.DataFrame(
+        [{"instruction": QUESTION["content"], "input": None, "output": ANSWER["content"]}] * 20
+    )
     getattr(table, f"to_{kind}")(source := tmp_path / f"alpaca.{kind}")
-    assert prepared_chat(tmp_path, chat_tokenizer, ROLES_AND_CONTENTS, source)[0] == f"{RENDERED}<|im_end|>" * 20
+    assert (
+        prepared_chat(tmp_path, chat_tokenizer, ROLES_AND_CONTENTS, source)[0] == f"{RENDERED}<|im_end|>" * 20
+    )
 
 
 def test_a_column_of_token_ids_is_taken_as_it_is(tmp_path):
@@ -727,3 +737,19 @@ def test_a_column_of_token_ids_is_taken_as_it_is(tmp_path):
     pd.DataFrame(columns).to_parquet(tmp_path / "rows.parquet")
     trimtab.prepare(tmp_path / "data", {"ids": tmp_path / "rows.parquet"}, vocab=50_000)
     assert np.array_equal(np.fromfile(tmp_path / "data/ids.tokens", "<u2"), rows[:, :19].ravel())
+
+
+def test_a_value_that_no_template_gets_may_be_infinite_or_binary(tmp_path):
+    turns = {"messages": [{"role": "user", "content": "Q"}, {"role": "assistant", "content": "A"}]}
+    (tmp_path / "t.jinja").write_text("{% for m in messages %}{{ m.role + m.content }}{% endfor %}")
+    (tmp_path / "plain.jsonl").write_text(f"{json.dumps(turns)}\n" * 9)
+    (tmp_path / "scored.jsonl").write_text(f"{json.dumps(turns | {'response': [float('-inf')]})}\n" * 9)
+    pd.DataFrame([turns | {"context": b"\xff"}] * 9).to_parquet(tmp_path / "binary.parquet")
+    sources = {it.stem: it for it in tmp_path.iterdir() if it.suffix != ".jinja"}
+    trimtab.prepare(tmp_path / "data", sources, chat_template=tmp_path / "t.jinja")
+    assert len({(tmp_path / f"data/{name}.tokens").read_bytes() for name in sources}) == 1
+
+    turns = {"messages": [it | {"content": b"\xff"} for it in turns["messages"]]}
+    pd.DataFrame([turns] * 9).to_parquet(sources["binary"])
+    with pytest.raises(trimtab.BadInput, match="not UTF-8"):
+        trimtab.prepare(tmp_path / "other", sources, chat_template=tmp_path / "t.jinja")

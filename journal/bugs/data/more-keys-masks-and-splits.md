@@ -29,6 +29,8 @@
 - Masks in arrays could be applied. That needs rules for pairing files and for where a sequence ends, which records have already.
 - Two files with one stem could always be refused. Comparing their first records spares those that only share a name.
 
+**A mistake on the way.** The first fix refused records that had worked, if a key that it now read held `-Infinity` or bytes. Those count only where a template can get them, as `test_a_value_that_no_template_gets_may_be_infinite_or_binary` checks.
+
 **Left as it is.** A template that prints no `tools`, as that of DeepSeek-V3, gives the text that it also gives when the model is served. Text before a lone `</think>` in an earlier answer counts as reasoning,
 since data for DeepSeek-R1 has no opening tag either. A set of shards with a gap is read, since people fetch subsets on purpose. A key that no list has is still ignored.
 

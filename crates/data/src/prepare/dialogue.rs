@@ -22,18 +22,13 @@ pub(super) const KEYS: &[&str] = &[
     "instruction",
     "input",
     "query",
-    "context",
     "chat_template_kwargs",
     "enable_thinking",
     "loss_scale",
-    "label",
-    "kto_tag",
-    "weight",
-    "chosen",
-    "completion",
-    "output",
-    "response",
 ];
+/// These are only checked, and no template gets them.
+pub(super) const CHECKED_KEYS: &[&str] =
+    &["context", "label", "kto_tag", "weight", "chosen", "completion", "output", "response"];
 /// Beside a question, these hold more of it.
 const QUESTION_KEYS: [&str; 4] = ["instruction", "input", "query", "context"];
 /// These keys of a record hold what is no text.

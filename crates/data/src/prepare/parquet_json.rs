@@ -52,7 +52,9 @@ fn of_field(field: &Field, kind: &Type, stand_in: &mut StandIn) -> Result<String
             Ok(json) => Ok(json.get().to_owned()),
             Err(error) => Err(format!("has a value of the JSON type that is not JSON ({error}); repair it")),
         },
-        Field::Bytes(text) => Ok(Value::from(utf8(text.data())?).to_string()),
+        Field::Bytes(text) => {
+            Ok(utf8(text.data()).map_or_else(|it| stand_in.because(it), |it| Value::from(it).to_string()))
+        }
         Field::Group(row) => of_row(row, kind, stand_in),
         Field::MapInternal(map) => {
             let values = members(kind).first().and_then(|entry| members(entry).get(1));

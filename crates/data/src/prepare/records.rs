@@ -15,7 +15,7 @@ use regex::Regex;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::dialogue::{KEYS, MEDIA_KEYS, PAIRS};
+use super::dialogue::{CHECKED_KEYS, KEYS, MEDIA_KEYS, PAIRS};
 use super::files::{Format, InputFile, OnRead};
 use super::parquet_json::{self, StandIn};
 use super::table::{RowError, Rows};
@@ -231,8 +231,12 @@ fn parse_json(json: &[u8], field: Option<&str>) -> Result<Option<Record>, String
         messages if messages.starts_with('[') || is_an_answer(given, field) => {
             let is_present = |key: &&str| !["null", NOT_FINITE, "[]", "\"\""].contains(&value_of(key));
             MEDIA_KEYS.into_iter().find(is_present).map_or(Ok(()), refuse_media)?;
-            let others =
-                KEYS.iter().filter(|key| **key != field && !["null", NOT_FINITE].contains(&value_of(key)));
+            let checked =
+                CHECKED_KEYS.iter().filter(|key| finite.is_empty() || !value_of(key).contains(NOT_FINITE));
+            let others = KEYS
+                .iter()
+                .chain(checked)
+                .filter(|key| **key != field && !["null", NOT_FINITE].contains(&value_of(key)));
             let others = String::from_iter(others.map(|key| format!(r#","{key}":{}"#, value_of(key))));
             let json = format!("{{{}:{messages}{others}}}", Value::from(field));
             if !finite.is_empty() && json.contains(NOT_FINITE) {
@@ -300,8 +304,9 @@ fn table<'a>(
             ));
         }
         if let Some(answer) = answer {
-            let counted =
-                names.iter().zip(&cells).filter(|(name, _)| *name == answer || KEYS.contains(&name.as_str()));
+            let counted = names.iter().zip(&cells).filter(|(name, _)| {
+                *name == answer || KEYS.iter().chain(CHECKED_KEYS).any(|key| key == name)
+            });
             let record: Result<serde_json::Map<_, _>, String> =
                 counted.map(|(name, cell)| Ok((name.clone(), utf8(cell)?.into()))).collect();
             return Ok(Some(Record::Conversation(Conversation::new(
@@ -377,7 +382,12 @@ fn parquet<'a>(
     let is_pair = is_an_answer(given, field);
     let is_beside = |name| {
         (has_lists || is_pair)
-            && KEYS.iter().chain(&MEDIA_KEYS).chain(token_rows::KEYS).any(|key| *key == name)
+            && KEYS
+                .iter()
+                .chain(CHECKED_KEYS)
+                .chain(&MEDIA_KEYS)
+                .chain(token_rows::KEYS)
+                .any(|key| *key == name)
     };
     let columns = schema.get_fields().iter().filter(|column| is_read(column) || is_beside(column.name()));
     let projection = Type::group_type_builder(schema.name())
