@@ -116,3 +116,4 @@
 | [Unfound damage](a-leaver-trusted-an-unread-copy.md) | A stable host can leave with the only good copy, since nobody rereads the other. |
 | [Readers](readers-without-a-gap-held-all-garbage.md) | Readers that followed each other without a gap held all of a job's garbage. |
 | [Unsynced leaver](a-notice-on-a-disk-that-cannot-sync.md) | A host whose disk could not sync left with the last content of its files. |
+| [Repeated copy](a-copy-was-repeated-as-it-arrived.md) | A hand-over repeated a copy that was about to arrive, and lost a job. |

@@ -1,8 +1,8 @@
 //! The copies that a hand-over has under way: where each goes, and which are so slow that they are made again. No I/O.
 //!
 //! Invariants:
-//! - A last copy that lags far behind others, or alone takes half of its sender's time, is also sent by another route. No other
-//!   is sent twice, since links that are all narrow would then finish nothing.
+//! - A last copy that lags far behind others, or alone takes half of its sender's time and may be late, is also sent by another route.
+//!   No other is sent twice, since links that are all narrow would then finish nothing.
 //! - While a last copy is under way, none of its holders sends anything less urgent. They may share a link.
 //! - No host takes on more than its share of what it and its partners have left, so they end at about the same time.
 
@@ -60,6 +60,26 @@ pub(super) struct Transfer {
     pub has_one_source: bool,
     pub arrived_bytes: Arc<AtomicU64>,
     began_at: Instant,
+    /// How much had arrived at the last look, and when that was first seen.
+    progress: (u64, Instant),
+}
+
+impl Transfer {
+    fn note_progress(&mut self) {
+        let arrived_bytes = self.arrived_bytes.load(Relaxed);
+        if arrived_bytes > self.progress.0 {
+            self.progress = (arrived_bytes, Instant::now());
+        }
+    }
+
+    /// Whether it is advancing, and its mean pace would end it within half of the time that is `left`.
+    fn is_on_time(&self, left: Duration) -> bool {
+        let (arrived_bytes, advanced_at) = self.progress;
+        let missing_bytes = self.parcel.file.bytes.saturating_sub(arrived_bytes);
+        let needed_s =
+            self.began_at.elapsed().as_secs_f64() * missing_bytes as f64 / arrived_bytes.max(1) as f64;
+        advanced_at.elapsed() < LAG_MIN && needed_s < left.as_secs_f64() / 2.0
+    }
 }
 
 /// The sources and the target of some copies.
@@ -155,7 +175,8 @@ impl Transfers {
         };
         let assumed_bytes = if self.lacks_reports { parcel.file.bytes } else { 0 };
         let (arrived_bytes, began_at) = (Arc::new(assumed_bytes.into()), Instant::now());
-        let transfer = Transfer { parcel, sender, target, has_one_source, arrived_bytes, began_at };
+        let progress = (assumed_bytes, began_at);
+        let transfer = Transfer { parcel, sender, target, has_one_source, arrived_bytes, began_at, progress };
         self.under_way.insert(self.begun, transfer.clone());
         (self.begun, transfer)
     }
@@ -180,7 +201,8 @@ impl Transfers {
 
     /// Stops counting on the copies of `sender` that lag, if another route may do better before it `ends_at`.
     pub fn take_lagging(&mut self, sender: &HostId, ends_at: Instant, target_count: usize) -> Vec<Parcel> {
-        let lags = |Transfer { parcel, target, began_at, .. }: &Transfer| {
+        self.under_way.values_mut().filter(|it| it.sender == *sender).for_each(Transfer::note_progress);
+        let lags = |transfer @ Transfer { parcel, target, began_at, .. }: &Transfer| {
             let (Some(target), time) = (target, began_at.elapsed()) else { return false };
             let is_far_behind = |other: &HostId| {
                 self.timings.get(other).into_iter().flat_map(BTreeMap::values).any(|(to, bytes, took)| {
@@ -194,7 +216,9 @@ impl Transfers {
                 && target_count * parcel.senders.len() > 1
                 && self.lags_of_files.get(&parcel.file) < Some(&LAGS_PER_FILE_MAX)
                 && (parcel.senders.iter().any(is_far_behind)
-                    || ends_at.checked_duration_since(Instant::now()).is_some_and(|left| time > left)
+                    || ends_at
+                        .checked_duration_since(Instant::now())
+                        .is_some_and(|left| time > left && !transfer.is_on_time(left))
                         && is_last_target())
         };
         let own = self.under_way.iter().filter(|(_, it)| it.sender == *sender);
@@ -215,18 +239,21 @@ mod tests {
     use super::*;
     use crate::tasks::membership::pace::Pace;
 
-    #[tokio::test(start_paused = true)]
-    async fn the_silence_of_an_earlier_release_does_not_put_a_host_behind() {
-        let [sender, target]: [HostId; 2] = ["a", "b"].map(|id| id.parse().unwrap());
-        let file = File::new("job".parse().unwrap(), 1, 1, Kind::Shard, vec![0; 1000].into()).id().clone();
-        let parcel = Parcel {
-            file,
+    fn last_copy(step: u64, bytes: usize, senders: &[&HostId]) -> Parcel {
+        Parcel {
+            file: File::new("job".parse().unwrap(), step, 1, Kind::Shard, vec![0; bytes].into()).id().clone(),
             other_names: Vec::new(),
             twin: None,
             risk: Risk::Lost,
             age: Age::Newest,
-            senders: vec![sender.clone()],
-        };
+            senders: senders.iter().map(|&id| id.clone()).collect(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_silence_of_an_earlier_release_does_not_put_a_host_behind() {
+        let [sender, target]: [HostId; 2] = ["a", "b"].map(|id| id.parse().unwrap());
+        let parcel = last_copy(1, 1000, &[&sender]);
         for lacks_reports in [false, true] {
             let mut transfers = Transfers { lacks_reports, ..Transfers::default() };
             let mut pace = Pace::new(Instant::now() + Duration::from_secs(20), 0);
@@ -237,19 +264,22 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_copy_that_is_about_to_arrive_is_sent_again_only_once_it_stands_still() {
+        let [sender, target]: [HostId; 2] = ["a", "b"].map(|id| id.parse().unwrap());
+        let (mut transfers, ends_at) = (Transfers::default(), Instant::now() + Duration::from_secs(25));
+        let (_, transfer) = transfers.begin(&sender, last_copy(1, 1000, &[&sender]), &[&target]);
+        tokio::time::advance(Duration::from_secs(15)).await;
+        transfer.arrived_bytes.store(950, Relaxed);
+        assert!(transfers.take_lagging(&sender, ends_at, 2).is_empty());
+        tokio::time::advance(LAG_MIN).await;
+        assert_eq!(transfers.take_lagging(&sender, ends_at, 2).len(), 1);
+    }
+
     #[tokio::test]
     async fn a_host_that_is_the_first_to_have_room_leaves_half_of_the_rest_to_its_partner() {
         let [one, other, target]: [HostId; 3] = ["a", "b", "c"].map(|id| id.parse().unwrap());
-        let parcel = |step| Parcel {
-            file: File::new("job".parse().unwrap(), step, 1, Kind::Shard, vec![0; 2 << 20].into())
-                .id()
-                .clone(),
-            other_names: Vec::new(),
-            twin: None,
-            risk: Risk::Lost,
-            age: Age::Newest,
-            senders: vec![one.clone(), other.clone()],
-        };
+        let parcel = |step| last_copy(step, 2 << 20, &[&one, &other]);
         let (mut transfers, mut queue) = (Transfers::default(), Vec::from_iter((1..=6).map(parcel)));
         for sender in [&one, &other] {
             while !queue.is_empty() && !transfers.has_its_share(sender, queue.iter()) {
