@@ -298,7 +298,7 @@ impl Ring<'_> {
         let load = move || LoadedExpert::unpack(engine, &chunks, (layer, expert), from, &sent).map(Arc::new);
         context
             .pool
-            .run(task(Priority::WhenIdle), load)
+            .run(task(review_priority(context)), load)
             .await
             .map(Some)
             .map_err(|error| error.on(context.rank))
@@ -323,7 +323,9 @@ impl Ring<'_> {
         };
         let result = context
             .pool
-            .run(task(Priority::WhenIdle), move || expert.weights.with_weights(Directions::Both, replay))
+            .run(task(review_priority(context)), move || {
+                expert.weights.with_weights(Directions::Both, replay)
+            })
             .await;
         Ok(result.map_err(|error| error.on(context.rank))?.unwrap_or_default())
     }
@@ -343,13 +345,20 @@ impl Ring<'_> {
         let stages = model.stages_to(context.model().moe_layers()).await.weights;
         let mut replay = Replay::new(context.engine.clone(), stages, context.format, context.checks.tamper);
         // Left for last, a token chunk would keep one thread busy and all others waiting.
-        let priority = if context.pool.threads() > 1 { Priority::Dense(0) } else { Priority::WhenIdle };
+        let priority = if context.pool.threads() > 1 { Priority::Dense(0) } else { review_priority(context) };
         while let Some(piece) = pieces.next().await {
             let played = context.pool.run(task(priority), move || replay.play(&piece)).await;
             replay = played.map_err(|error| TaskError::from(error).on(context.rank))?;
         }
         Ok(replay.finish().unwrap_or_default())
     }
+}
+
+/// Samples fill the waits for the group's other hosts. A host that is a group by itself has no such waits, and the previous
+/// rank would stand still until it had run out of microbatches.
+pub(crate) fn review_priority(context: &Context) -> Priority {
+    let never_waits = context.others_in_group().next().is_none() && context.placement.hosts.len() > 1;
+    if never_waits { Priority::Dense(0) } else { Priority::WhenIdle }
 }
 
 fn task(priority: Priority) -> Task {

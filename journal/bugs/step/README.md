@@ -5,7 +5,7 @@
 | [G2](g2-lull-without-a-microbatch.md) | A job with a gradient log deadlocked when a slow group of hosts got no microbatch. |
 | [N70](n70-the-disk-estimate-after-a-loss.md) | The disk estimate after the loss of a host took all shares to be equal. |
 | [N242](n242-estimate-of-an-own-models-bytes.md) | The plan left out the finer sums of a user's own model. |
-| [Samples that waited](samples-that-waited-for-an-idle-thread.md) | **Gone.** Hosts that trade no tokens stood still until their neighbours were idle enough to check their samples. |
+| [Samples that waited](samples-that-waited-for-an-idle-thread.md) | Hosts that trade no tokens stood still until their neighbours were idle enough to check their samples. |
 | [UP8](up8-a-bound-counted-twice.md) | A model with a shared expert gave other bits on two hosts. |
 | [RN12, RN13](rn12-rn13-skips-were-not-counted.md) | Skipped updates advanced AdamW, and could last 33 steps. |
 | [SP1](sp1-an-evaluation-ran-ahead.md) | A pipeline passed its memory limit while it evaluated. |

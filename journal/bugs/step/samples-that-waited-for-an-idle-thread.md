@@ -1,7 +1,5 @@
 # Samples that waited for a thread that was never idle
 
-> **Gone.** The code that this entry measures is in `fbd7cd43`. It was taken out before any release, so that the next one holds only fixes.
-
 ## The problem
 
 reef ran on 1,000 hosts of one thread, each of which was a group by itself. No token left a host, and yet steps of 67 to 73 s had 35 to 41 s of waiting. Machines were about 60% busy throughout. On 128 hosts it was no better.
@@ -22,6 +20,10 @@ Eight hosts on the rig showed the same: they stood still for up to 17 s at a tim
 
 Step 2 on the rig took 48.4 s against 59.9 s, with 18% of waiting against 34% and the same digest. That is one run of each. A second pair was given up, because other work took half of the cores.
 What remains lies at the step's end, where hosts whose speed was overestimated finish alone.
+
+The change was taken out with `fbd7cd43`, and timed again when it was restored for 0.2.0. Both programs were release builds, and ran reef without a capacity on eight hosts with 16,384 tokens each, beside three other rigs.
+Steps 2 and 3 took **60.1 and 58.1 s against 69.7 and 66.1 s**, with 6% of waiting against 31% and the same digest. That is one run of each, four minutes apart, since a time limit cut off the rest of each pair.
+The new program had the slower moment: its arithmetic took 51 s against 44 s.
 
 ## Wrong guesses
 

@@ -245,3 +245,13 @@ async fn checking_every_unit_finds_an_update_that_is_always_wrong() {
         assert_eq!(saved.digest(), fixture.digests(1).await[0], "a wrong step has passed");
     }
 }
+
+#[tokio::test]
+async fn only_a_host_that_never_waits_for_others_checks_their_samples_before_its_own_dense_work() {
+    for (hosts, group, checks_first) in [(4, 1, true), (4, 2, false), (1, 1, false)] {
+        let size = format!("parallelism.expert_parallel_size={group}");
+        let cluster = Fixture::new(&[PARTITIONS[0], PARTITIONS[1], &size]).start(hosts, 0, None).await;
+        let priority = crate::cross_check::review_priority(&cluster.trainers[0].context);
+        assert_eq!(priority <= exec::Priority::Dense(0), checks_first, "groups of {group} among {hosts}");
+    }
+}
