@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Measures what one sudden loss and one join a minute cost a job with long steps on many hosts.
 
-    [TRIMTAB_BIN=PROGRAM] many_hosts.py [--hosts 1000] [--tokens N] [--minutes 10] [--seed 1]
+    [TRIMTAB_BIN=PROGRAM] many_hosts.py [--hosts 1000] [--tokens N] [--minutes 10] [--seeds 1 2 3]
 
-The hosts are processes on this machine, and each needs about 80 MB of memory. A job runs without faults, and
-then again in the same pool while hosts are killed with their disks. Raise --tokens until a step takes over a
-minute. Hosts share the cores, so a missing or waiting host slows nothing down, and the figure shows only what
-the changes cost. The exit status is 1 if a digest differs.
+The hosts are processes on this machine, and each needs about 60 MB of memory. A job runs without faults, and
+then again in the same pool for each seed, while hosts are killed with their disks. Raise --tokens until a step
+takes over a minute. Hosts share the cores, so a missing or waiting host slows nothing down, and the figure
+shows only what the changes cost. The exit status is 1 if a digest differs.
 """
 
 import argparse
@@ -37,6 +37,8 @@ tokens_per_step = {tokens}
 data.path = "{data}"
 eval.every = 0
 model = {{ layers = 2, hidden = 64, heads = 2, seq_len = 128, expert_width = 256, experts = 512 }}
+# The planner's own choice would need twice the memory.
+parallelism = {{ expert_parallel_size = 50, microbatch_tokens = 25600, microbatches_in_flight = 2 }}
 """
 
 
@@ -81,11 +83,11 @@ class CrowdedPool(Pool):
             print(f"{count:6} {line}")
         if args.records:
             with open(args.records, "a") as records:
-                print(json.dumps({"job": job, "seed": args.seed, "steps": steps, "log": log}), file=records)
+                print(json.dumps({"job": job, "steps": steps, "log": log}), file=records)
 
 
-def churn(pool: Pool, began: float, args: argparse.Namespace) -> None:
-    rng = random.Random(args.seed)
+def churn(pool: Pool, began: float, seed: int, args: argparse.Namespace) -> None:
+    rng = random.Random(seed)
     minutes = range(args.minutes)
     for minute, is_loss in sorted(
         (it + rng.random(), is_loss) for it in minutes for is_loss in (True, False)
@@ -108,35 +110,40 @@ def measure(pool: CrowdedPool, args: argparse.Namespace) -> bool:
     clean_cpu = (pool.cpu_seconds() - cpu_before) / (len(clean) - args.warm_steps)
     pool.finish("clean", clean, args)
 
-    began = pool.submit("churn", args)
-    cpu_before = pool.cpu_seconds()
-    churn(pool, began, args)
-    steps = pool.await_step("churn", len(pool.records("churn")) + 1)
-    cpu = (pool.cpu_seconds() - cpu_before) / (len(steps) - args.warm_steps)
-    pool.finish("churn", steps, args)
-    # The faults have stopped, so all the time that the job is behind by now was lost to them.
-    lost = steps[-1]["saved_at"] - began - step_seconds * (len(steps) - args.warm_steps)
-    equal = [one["digest"] == other["digest"] for one, other in zip(steps, clean, strict=False)]
-    set_aside = (pool.dir / "s0.log").read_text().count("set aside")
-    print(
-        f"{args.hosts} hosts, steps of {step_seconds:.0f} s: {1 - lost / seconds:.0%} of clean goodput",
-        f"{clean_cpu / cpu:.0%} by CPU",
-        f"{lost / args.minutes:.1f} s for each loss and join",
-        f"{set_aside} hosts set aside",
-        f"{sum(equal)} of {len(equal)} digests equal",
-        sep="; ",
-    )
-    return all(equal)
+    is_right = True
+    for seed in args.seeds:
+        job = f"churn-{seed}"
+        began = pool.submit(job, args)
+        cpu_before = pool.cpu_seconds()
+        churn(pool, began, seed, args)
+        steps = pool.await_step(job, len(pool.records(job)) + 1)
+        cpu = (pool.cpu_seconds() - cpu_before) / (len(steps) - args.warm_steps)
+        pool.finish(job, steps, args)
+        # The faults have stopped, so all the time that the job is behind by now was lost to them.
+        lost = steps[-1]["saved_at"] - began - step_seconds * (len(steps) - args.warm_steps)
+        equal = [one["digest"] == other["digest"] for one, other in zip(steps, clean, strict=False)]
+        set_aside = (pool.dir / "s0.log").read_text().count("set aside")
+        print(
+            f"seed {seed}, steps of {step_seconds:.0f} s: {1 - lost / seconds:.0%} of clean goodput",
+            f"{clean_cpu / cpu:.0%} by CPU",
+            f"{lost / args.minutes:.1f} s for each loss and join",
+            f"{set_aside} hosts set aside",
+            f"{sum(equal)} of {len(equal)} digests equal",
+            sep="; ",
+            flush=True,
+        )
+        is_right &= all(equal)
+    return is_right
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     add = parser.add_argument
     add("--hosts", type=int, default=1000)
-    add("--tokens", type=int, default=len(os.sched_getaffinity(0)) << 21, help="tokens a step")
+    add("--tokens", type=int, default=len(os.sched_getaffinity(0)) * 1_024_000, help="tokens a step")
     add("--minutes", type=int, default=10, help="how long each of the two jobs is measured")
     add("--warm-steps", type=int, default=1, help="steps of each before that")
-    add("--seed", type=int, default=1)
+    add("--seeds", type=int, nargs="+", default=[1])
     add("--memory-mib", type=int, default=256, help="each host's limit")
     add("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of the job file")
     add("--dir", type=Path, help="where the pool's folder goes")
