@@ -1,6 +1,6 @@
 # A hot expert is lent once in a pass
 
-> **Gone.** The code that this entry measures is in `fbd7cd43`. It was taken out before any release, so that the next one holds only fixes.
+> **Gone.** The code that this entry measures is in `fbd7cd43`. It was [not restored for 0.2.0](#why-it-was-not-restored).
 
 ## The problem
 
@@ -51,3 +51,25 @@ Of 440 fresh simulator seeds, none gave a wrong result. Of the 240 with `--deliv
 
 One step of a later run of the pipeline had a host at 1.33 times the mean. That step was not traced, but the search found that a slow host's expert work went to the others of its stage without any limit.
 With every second host at 30% of the speed, a plan for 64 machines gave the fast ones 1.54 times the mean. Shares are now pulled towards their mean until the promise holds, so such a job waits longer for its slow hosts.
+
+That limit is no longer needed. [Each host now has a ceiling](../../bugs/balance/sp2-sp4-sp5-hosts-had-no-ceiling.md) in the spill plan itself, which counts the rows that it really gets.
+
+## Why it was not restored
+
+The branch `lend-once` has the change on the code of 0.2.0, on top of [overlapping microbatches](../step/overlapping-microbatches.md) and with `bench/hot_experts.py`. Whole layers would not make it useless, since jobs of one stage and wide stages from trained weights would still spill.
+It stays out for three reasons.
+
+**It showed no gain this time.** Release builds ran the job with top 4 of 24 and two layers, on eight hosts with links of 40 MB/s, beside three other rigs. Each figure is the mean of three steps, and the digests were equal. A time limit lost the output of a third round.
+
+| Round | Before: even; hot, s | Kept | After: even; hot, s | Kept | Sent by a host of the hot job, MB |
+|---|---|---|---|---|---|
+| 1 | 10.8; 11.2 | 97% | 11.0; 11.5 | 95% | 152 before, 130 after |
+| 2 | 9.3; 10.9 | 85% | 8.1; 9.4 | 86% | 152 before, 127 after |
+
+In the second round the cores themselves were 11% faster for the new program's even job. The bytes fall as they should, but on these slow cores the links were far from full, so this does not refute the earlier figures.
+pond, which spills only by chance, took 19.3 against 19.2 s like ocean-128, and 15.2 against 14.6 s and 12.0 against 13.2 s like ocean-16.
+
+**One simulator test fails with it.** Its other timing shows [a weakness of hand-overs](../../bugs/scheduling/a-hand-over-behind-a-slow-task.md), which must be mended first. The tests of the step, of lots and of deliveries pass.
+
+**It would complicate the lists of units.** If each host lists the units that are in its sums, a shadow's sums move from one host's list to another's at the end of a pass, and not within their own microbatch.
+A lost borrower would then take a whole pass of its lender's sums with it. Lots and deliveries do not mind, since they count a group's parts only all together.

@@ -20,7 +20,7 @@
 | [lanes](lanes.md) | Where messages are small, only some of a group's hosts hold each microbatch's tokens. |
 | [overlapping-the-update](overlapping-the-update.md) | The next forward pass begins while later layers are still being updated. |
 | [overlapping-microbatches](overlapping-microbatches.md) | **Gone.** The next microbatch goes forward in the memory that an earlier one frees on its way back. |
-| [floors](floors.md) | **Gone.** Each case's floor, where the rest of its step goes, and bounds on what was not built. |
+| [floors](floors.md) | Each case's floor, where the rest of its step goes, and bounds on what was not built. |
 | [the-worst-of-many](the-worst-of-many.md) | A mild symptom must lie beyond the spread of the pool's machines. |
 | [a-thousand-hosts](a-thousand-hosts.md) | What 1,000 hosts and 100,000 seeds showed, and what to try next. |
 | [planning-for-memory](planning-for-memory.md) | Plan for 95% of the memory limit, and fall back to the leanest plan. |
@@ -38,4 +38,4 @@
 | [memory-of-threads](memory-of-threads.md) | Admission counts every thread, and hosts learn their limits from cgroups, Slurm and Ray. |
 | [loss-spikes](loss-spikes.md) | Rank 0 finds spikes, and saved steps are deleted late in case of one. Outliers are judged by the median. |
 | [performance-of-the-streaming-step](performance-of-the-streaming-step.md) | Every timing before pipelines, by round and by commit. |
-| [the-target-on-machines](the-target-on-machines.md) | **Gone.** abyss, ocean, spot machines and 1,000 hosts on VMs, and why the order of a pipeline's tasks matters little. |
+| [the-target-on-machines](the-target-on-machines.md) | abyss, ocean, spot machines and 1,000 hosts on VMs, and why the order of a pipeline's tasks matters little. |

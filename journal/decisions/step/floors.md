@@ -1,6 +1,6 @@
 # Each case's floor, and what lies above it
 
-> **Gone.** The code that this entry measures is in `fbd7cd43`. It was taken out before any release, so that the next one holds only fixes.
+> These figures are of `fbd7cd43`, whose speed work was taken out before any release and has returned only in part. They were not measured again.
 
 A step's *floor* is the time that it would take if no core ever waited. The aim was a step within 1.2 times that. **No case below reaches it.**
 

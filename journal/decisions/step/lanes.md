@@ -35,7 +35,7 @@ one that is held up stops its whole lane, which then ends the step alone.
 
 So a group gets as many lanes as keep a message under 256 KiB, and only if it spans machines and is no pipeline. That gives ocean-128 four and ocean-16 one. On 16 real machines, one step of
 ocean-16 with four lanes took 27.2 s, between steps of 24.7 and 24.8 s with one. **ocean-128 itself has not run with lanes.** The planner's estimate of time does not count them yet.
-Where [microbatches overlap](overlapping-microbatches.md), the limit has since become 384 KiB.
+With [overlapping microbatches](overlapping-microbatches.md), which are gone, the limit was 384 KiB.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # One microbatch climbs while another comes down
 
-> **Gone.** The code that this entry measures is in `fbd7cd43`. It was taken out before any release, so that the next one holds only fixes.
+> **Gone.** The code that this entry measures is in `fbd7cd43`. It was [not restored for 0.2.0](#why-it-was-not-restored).
 
 ## The problem
 
@@ -49,6 +49,24 @@ So a group with more microbatches than are in flight gets lanes up to messages o
 Preempting gained 0 to 7%, which these runs cannot tell from their noise. It also needs a second layer's scratch memory on just the hosts that lack it, so it was not kept.
 
 Against the release build of `14289529`, one round of five steps gave 10.4 s for the dev build and 11.6 s for the old one, with 28% and 36% of waiting and equal digests. That is 1.12 times as fast, where the aim was 1.3 and 17%.
+
+## Why it was not restored
+
+The branch `overlap` has the change on the code of 0.2.0, with its wider lanes. A pipeline of whole layers would not replace it, since it serves only groups of one stage.
+The planner's estimate of memory does not change, so a saved job is admitted on the hosts that it had.
+
+Release builds took turns on eight hosts, beside three other rigs, with four timed steps each. A time limit left only one whole pair of each case. All digests were equal.
+
+| Like | Before, s | After, s | Arithmetic before and after, s |
+|---|---|---|---|
+| ocean-128 | 17.5 | 16.5 | 7.1; 6.7 |
+| ocean-16, where all microbatches are in flight and none overlap | 12.9 | 13.2 | 6.4; 6.6 |
+
+**That pair does not confirm the gain,** since the cores' own speed changed by nearly as much as the step.
+
+**One test of the simulator also fails with it.** `sums_that_are_copied_too_early_are_caught` plants a bug, tries the losses of one delivery with one seed, and no longer sees a wrong digest.
+The likely reason is that the new timing leaves no microbatch halfway back at that delivery, which was not traced. The test passes again with the timing of [hot experts](../balance/hot-experts.md) on top.
+It should force that scene, and such a change to a fault test needs an independent review. The suites `lots`, `hand_over`, `level_hosts` and `stalls` pass, and `simulator` was not run to its end.
 
 ## Wrong guesses
 

@@ -1,6 +1,6 @@
 # The target, on separate machines
 
-> **Gone.** The code that this entry measures is in `fbd7cd43`. It was taken out before any release, so that the next one holds only fixes.
+> These runs had builds up to `fbd7cd43`, whose speed work was taken out before any release and has returned only in part. None was repeated with 0.2.0.
 
 ## The questions
 
