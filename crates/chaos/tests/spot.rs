@@ -128,6 +128,26 @@ fn a_host_joins_after_the_step_in_progress_has_been_saved() {
 }
 
 #[test]
+fn a_spot_host_waits_for_a_step_until_its_notice_is_nearly_over() {
+    for (spot_hosts, expected_s) in [(0, 12.0..13.5), (2, 13.5..15.0)] {
+        on_a_job(4 - spot_hosts, spot_hosts, 1, |cluster| {
+            (cluster.answers_while_computing, cluster.weather.phase_ms_max) = (true, 2500);
+            let step = saved_step(cluster) + 40;
+            cluster.wait_until("long steps are usual", |it| saved_step(it) == step);
+            (0..4)
+                .for_each(|host| _ = cluster.set_ailing(host, Ailment::SlowProcessor { times: 1000 }, true));
+            cluster.wait(3000);
+            // It ends before such hosts would be taken for stuck.
+            let began_s = cluster.now_s();
+            assert!(cluster.give_notice(3, 15_000));
+            cluster.wait_until("it exits", |it| it.has_exited(3));
+            let took_s = cluster.now_s() - began_s;
+            assert!(expected_s.contains(&took_s), "{took_s} s with {spot_hosts} spot hosts");
+        });
+    }
+}
+
+#[test]
 fn neither_a_pause_nor_a_notice_waits_long_for_a_save_that_does_not_come() {
     on_a_job(5, 0, 1000, |cluster| {
         cluster.answers_while_computing = true;

@@ -23,6 +23,8 @@ use crate::state::{JobEntry, Live, Order, State, Task};
 pub(super) const SPOT_HOSTS_REMEMBERED_FOR: Duration = Duration::from_secs(60);
 /// One part in so many of a notice is kept for handing over.
 const HANDOVER_DIVISOR: u32 = 5;
+/// Stable hosts have all that a spot host has, so it keeps only the time to be stopped and let go.
+const SPOT_HANDOVER_MAX: Duration = Duration::from_millis(1500);
 /// A job whose saved step is not handed over after one part in so many stops, since its next save takes the same links.
 const SHARED_LINKS_DIVISOR: u32 = 4;
 
@@ -32,15 +34,17 @@ pub(crate) struct Notice {
     /// No step is waited for beyond this.
     pub works_until: Instant,
     shares_links_until: Instant,
+    last_copies_due_at: Instant,
     ends_at: Instant,
     is_let_go: bool,
 }
 
 impl Notice {
-    pub fn of(length: Duration) -> Self {
-        let ends_at = Instant::now() + length;
+    pub fn of(length: Duration, is_spot: bool) -> Self {
+        let (ends_at, kept) = (Instant::now() + length, length / HANDOVER_DIVISOR);
         Self {
-            works_until: ends_at - length / HANDOVER_DIVISOR,
+            works_until: ends_at - if is_spot { kept.min(SPOT_HANDOVER_MAX) } else { kept },
+            last_copies_due_at: ends_at - kept,
             shares_links_until: Instant::now() + length / SHARED_LINKS_DIVISOR,
             ends_at,
             is_let_go: false,
@@ -58,7 +62,8 @@ impl Notice {
 pub(crate) struct Leaver {
     pub id: HostId,
     session: u64,
-    pub works_until: Instant,
+    /// When any last copies that it has should have arrived elsewhere.
+    pub last_copies_due_at: Instant,
     pub ends_at: Instant,
     /// Whether it has no duty, so that no step can become saved on its disk any more.
     pub is_free: bool,
@@ -139,11 +144,12 @@ impl State {
     }
 
     fn leaver(&self, id: &HostId) -> Option<Leaver> {
-        let Notice { works_until, ends_at, .. } = self.notice(id).filter(|notice| !notice.is_let_go)?;
+        let Notice { works_until, last_copies_due_at, ends_at, .. } =
+            self.notice(id).filter(|notice| !notice.is_let_go)?;
         Some(Leaver {
             id: id.clone(),
             session: self.session(id)?.number,
-            works_until,
+            last_copies_due_at: last_copies_due_at.min(works_until),
             ends_at,
             is_free: !self.has_duty(id),
         })

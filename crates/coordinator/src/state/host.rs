@@ -179,7 +179,9 @@ impl State {
             }
             FromHost::Leaving(within) => {
                 tracing::info!(host = %id, "leaving within {within:.0?}");
-                host.session.iter_mut().for_each(|session| session.notice = Some(Notice::of(within)));
+                host.session
+                    .iter_mut()
+                    .for_each(|session| session.notice = Some(Notice::of(within, session.info.is_spot)));
                 self.order([Order::Announce, Order::Repair]);
             }
             FromHost::AwaitsRepair => {

@@ -16,7 +16,7 @@ use crate::cause::name_some;
 use crate::state::health::symptoms::Symptom;
 use crate::state::health::vitals::Work;
 
-const USUAL_STEPS_ALLOWED: f64 = 3.0;
+pub(crate) const USUAL_STEPS_ALLOWED: f64 = 3.0;
 const ALLOWED_MIN_S: f64 = 15.0;
 /// For a job whose usual time is unknown, or whose hosts are still loading.
 const ALLOWED_AT_FIRST_S: f64 = 60.0;

@@ -553,20 +553,12 @@ fn stall(JobEntry { record, live }: &JobEntry, now: Instant) -> Option<Stall> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::tests::{record_at, submission};
+    use crate::state::jobs::wind_down::tests::large_job;
 
     #[test]
     fn only_a_newcomer_is_excused_and_only_while_its_state_can_be_on_its_way() {
         let start = Instant::now();
-        // About 40 GB of state on 15 hosts.
-        let mut entry = JobEntry::new(record_at(7));
-        entry.record.submission = submission(
-            "model = { layers = 8, hidden = 1024, heads = 16, experts = 512, expert_width = 256 }",
-        );
-        entry.live.state_bytes = entry.record.submission.job.description().sum(|chunk| chunk.bytes());
-        let hosts = (0..15).map(|it| (format!("h{it:02}").parse().unwrap(), it));
-        entry.live.health.begin_generation(hosts.collect(), false);
-        entry.live.wind_down.began_at = Some(start);
+        let mut entry = large_job(start);
         let host_speed = [("h00".to_owned(), 1.0)].into();
         entry.live.recent.push_back(StepRecord { host_speed, ..StepRecord::default() }.into());
         let is_excused = |host: &str, age_s| {

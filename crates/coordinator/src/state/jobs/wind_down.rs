@@ -4,7 +4,7 @@
 //!
 //! Invariants:
 //! - Only a generation whose hosts are all there, and sound or only mildly slow, is waited for. A fault ends it at once.
-//! - Every wait for a host to go is bounded. It ends when the job stalls, unless a notice bounds it and the leaver is not at fault.
+//! - Every wait for a host to go is bounded. It ends when the generation stalls, unless a notice bounds it and the leaver is not at fault.
 //! - Hosts that only join wait for as long as it takes.
 //! - A pause waits before it changes the job's record, so no step is saved after its answer.
 //! - While an order is ending a generation, its hosts get no commit ack that would let them run on into steps that nobody saves.
@@ -18,6 +18,7 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::{self as protocol, CommitAck, GenerationId, SaveOrder};
 
+use crate::state::health::deadline::USUAL_STEPS_ALLOWED;
 use crate::state::jobs::generation::Generation;
 use crate::state::jobs::successor::STEPS_TO_HAND_OVER;
 use crate::state::jobs::suitability::has_a_new_domain;
@@ -135,6 +136,21 @@ impl JobEntry {
         Duration::try_from_secs_f64(usual_s.or_else(|| Some(self.live.recent.back()?.seconds.total()))?).ok()
     }
 
+    /// When the step after the saved one will have been computed. It has been under way for as long as that save took.
+    fn next_step_ends_at(&self, now: Instant) -> Instant {
+        let computing = self.live.health.computing().filter(|it| it.step > self.record.saved_step());
+        let share_left = computing.map_or(1.0, |it| (1.0 - it.share_done).max(0.0));
+        now + self.step_time().unwrap_or_default().mul_f64(share_left)
+    }
+
+    /// A step is also overdue if earlier generations have used up its time, and that says nothing against this one.
+    fn has_stalled_generation(&self, now: Instant) -> bool {
+        let has_had_its_time =
+            |(began_at, step): (Instant, Duration)| now >= began_at + step.mul_f64(USUAL_STEPS_ALLOWED);
+        self.live.health.stall.is_some()
+            && self.live.wind_down.began_at.zip(self.step_time()).is_none_or(has_had_its_time)
+    }
+
     /// Hosts that merely join must make up for their hand-over within the steps that remain, and within as many as the generation
     /// has taken. In a large job they so wait for each other, or for a host that leaves.
     pub(super) fn is_worth_changing_to(&self, hosts: &[HostId], now: Instant) -> bool {
@@ -177,11 +193,11 @@ impl State {
     /// Ends the generation if the step that has just been committed is its last, or if no later one is worth waiting for.
     pub(super) fn wind_down_after_commit(&mut self, job: &JobId, now: Instant) {
         let entry = self.job(job);
-        let (step, next_commit_at) = (entry.record.saved_step(), now + entry.step_time().unwrap_or_default());
+        let (step, next_ends_at) = (entry.record.saved_step(), entry.next_step_ends_at(now));
         let wind_down = &mut entry.live.wind_down;
         (wind_down.pause_asked_at, wind_down.order, wind_down.has_nothing_to_save) = Default::default();
-        let awaits_a_successor = wind_down.wants_a_successor
-            && wind_down.deadline.is_none_or(|deadline| next_commit_at < deadline);
+        let awaits_a_successor =
+            wind_down.wants_a_successor && wind_down.deadline.is_none_or(|deadline| next_ends_at < deadline);
         match wind_down.last_step {
             Some(last_step) if last_step <= step => self.end_after_last_step(job),
             Some(_) => {}
@@ -245,7 +261,7 @@ impl State {
             _ => WAIT_MAX,
         };
         due_since.is_none_or(|since| now < since + wait_max)
-            && (is_bounded_by_a_notice || live.health.stall.is_none())
+            && (is_bounded_by_a_notice || !entry.has_stalled_generation(now))
             && !(is_needed && *has_nothing_to_save)
             && live.involved.iter().chain(&live.grant).all(has_time)
             && live.grant.iter().filter(|id| target.binary_search(id).is_err()).all(is_sound)
@@ -335,12 +351,56 @@ pub(super) struct Wait {
 }
 
 #[cfg(test)]
-mod tests {
-    use trimtab_protocol::vitals::FromHost;
+pub(crate) mod tests {
+    use trimtab_job::StepProgress;
+    use trimtab_protocol::vitals::{FromHost, Vitals};
 
     use super::*;
+    use crate::record::tests::{record_at, submission};
     use crate::state::Event;
+    use crate::state::health::Stall;
     use crate::state::tests::pool;
+
+    fn hosts(numbers: std::ops::Range<u32>) -> Vec<HostId> {
+        numbers.map(|it| format!("h{it:02}").parse().unwrap()).collect()
+    }
+
+    /// About 40 GB of state on 15 hosts, in a generation that `began_at` step 7 and takes 18 s for a step.
+    pub fn large_job(began_at: Instant) -> JobEntry {
+        let mut entry = JobEntry::new(record_at(7));
+        entry.record.submission = submission(
+            "model = { layers = 8, hidden = 1024, heads = 16, experts = 512, expert_width = 256 }",
+        );
+        let live = &mut entry.live;
+        live.state_bytes = entry.record.submission.job.description().sum(|chunk| chunk.bytes());
+        (live.grant, live.wind_down.began_at) = (hosts(0..15), Some(began_at));
+        live.health.begin_generation(hosts(0..15).into_iter().zip(0..).collect(), false);
+        live.health.inherit_usual_step((18.0, 15));
+        entry
+    }
+
+    #[test]
+    fn a_notice_needs_to_cover_only_what_is_left_of_the_step() {
+        let now = Instant::now();
+        let left_s = [7, 8].map(|step| {
+            let mut entry = large_job(now);
+            let progress = StepProgress { step, parts: 10, parts_done: 5, is_pipelined: false };
+            for host in hosts(0..15) {
+                entry.live.health.note_vitals(now, &host, Vitals { progress, ..Vitals::default() });
+            }
+            (entry.next_step_ends_at(now) - now).as_secs()
+        });
+        assert_eq!(left_s, [18, 9]);
+    }
+
+    #[test]
+    fn a_generation_is_not_given_up_for_the_time_that_earlier_ones_have_lost() {
+        let start = Instant::now();
+        let mut entry = large_job(start);
+        entry.live.health.stall = Some(Stall { waits_for: "messages", host: None, reason: String::new() });
+        let has_stalled = |age_s| entry.has_stalled_generation(start + Duration::from_secs(age_s));
+        assert_eq!([40, 60].map(has_stalled), [false, true]);
+    }
 
     #[test]
     fn one_order_tells_a_host_of_all_that_leave_together() {

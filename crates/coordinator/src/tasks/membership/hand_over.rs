@@ -232,9 +232,9 @@ impl HandOver {
             senders.iter().for_each(|host| *due_bytes.entry(host).or_default() += file.bytes);
         }
         self.paces.retain(|host, _| due_bytes.contains_key(host));
-        for Leaver { id, works_until, .. } in &self.leavers {
+        for Leaver { id, last_copies_due_at, .. } in &self.leavers {
             let Some(&bytes) = due_bytes.get(id) else { continue };
-            let begin = || Pace::new(*works_until, self.transfers.sent_bytes(id));
+            let begin = || Pace::new(*last_copies_due_at, self.transfers.sent_bytes(id));
             self.paces.entry(id.clone()).or_insert_with(begin).expect(bytes);
         }
     }
