@@ -53,4 +53,4 @@ pub(crate) use self::outside_holders::{LinkTest, is_too_slow_to_hold};
 pub(crate) use self::spare_disks::DiskTest;
 pub(crate) use self::vitals::Pulses;
 pub(crate) use self::vitals::WINDOW;
-pub(crate) use self::watch::{JobHealth, leave_out_if_slow, leave_out_slow_ends, look};
+pub(crate) use self::watch::{JobHealth, leave_out_if_slow, leave_out_slow_ends, look, state_move_s};

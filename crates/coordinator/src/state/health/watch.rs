@@ -390,7 +390,7 @@ pub(super) fn bytes_per_host(JobEntry { live, .. }: &JobEntry) -> u64 {
 }
 
 /// How long the state of one of so many `hosts` takes on an ordinary link.
-fn state_move_s(live: &Live, hosts: usize) -> f64 {
+pub(crate) fn state_move_s(live: &Live, hosts: usize) -> f64 {
     state_bytes_per_host(live, hosts) as f64 / STATE_BYTES_PER_S
 }
 

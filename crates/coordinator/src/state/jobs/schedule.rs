@@ -116,12 +116,13 @@ impl State {
             let is_needed = grant.iter().any(|host| needed.contains(host));
             let is_allowed = self.may_wind_down(id, target, is_needed, now);
             in_use.extend(held().filter(|host| is_allowed && target.binary_search(host).is_err()).cloned());
-            waits.push(Wait { is_allowed, is_needed });
+            waits.push(Wait { is_allowed, is_needed, is_early: false });
         }
-        for ((id, target), wait) in targets.into_iter().zip(waits) {
+        for ((id, target), mut wait) in targets.into_iter().zip(waits) {
             let entry = self.job(&id);
             let mut ready = ready_hosts(&entry.live, &target, &in_use);
-            if wait.is_allowed && !entry.is_worth_changing_to(&ready, now) {
+            wait.is_early = wait.is_allowed && !entry.is_worth_changing_to(&ready, now);
+            if wait.is_early && !entry.prepares_early() {
                 ready.clone_from(&entry.live.grant);
             }
             if let Some(survivors) = survivors_with_the_model(entry, &ready).filter(|_| !wait.is_allowed) {

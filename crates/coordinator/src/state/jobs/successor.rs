@@ -1,7 +1,7 @@
 //! Hand-overs: a generation's successor is prepared while that trains, and begins between two steps. No I/O.
 //!
 //! 1. The hosts of both get their [`Preparation`]s, and say when they are ready.
-//! 2. Rank 0 is told to end after the step in progress, and says which step that is.
+//! 2. Once the change pays, rank 0 is told to end after the step in progress, and says which step that is.
 //! 3. The successor takes the next step from memory, while the generation saves its last.
 //! 4. That step's commit gives the job the successor's hosts. The driver then forms a generation as it always does, and its order
 //!    to start lets the successor save.
@@ -69,6 +69,11 @@ impl Successor {
         self.hosts.binary_search(host).is_ok()
     }
 
+    /// Whether some of its hosts keep it from beginning.
+    fn is_awaited(&self) -> bool {
+        !self.is_due && [&self.incumbents, &self.newcomers].iter().any(|hosts| !hosts.awaited.is_empty())
+    }
+
     fn has_paid_for(&self, hosts: &Readiness, now: Instant) -> bool {
         hosts.awaited.is_empty() && now >= self.asked_at + KEPT_FOR_PREPARATIONS * hosts.took
     }
@@ -121,7 +126,7 @@ impl State {
             let patience = if record.submission.job.runs_code() { PREPARING_CODE_MAX } else { PREPARING_MAX };
             // A host's threads may be taken by the overdue step, which has deadlines of its own.
             let are_busy = live.health.stall.is_some() && !successor.incumbents.awaited.is_empty();
-            if !successor.is_due && !is_settled && !are_busy && now >= successor.asked_at + patience {
+            if successor.is_awaited() && !is_settled && !are_busy && now >= successor.asked_at + patience {
                 self.give_up_successor(job, "its hosts are not ready in time");
             } else if !self.lost_sessions(&successor.sessions).is_empty()
                 || !is_settled
@@ -245,6 +250,7 @@ impl State {
         let entry = self.job(job);
         let (is_pressed, live) = (entry.is_pressed(now), &mut entry.live);
         if let Some(successor) = &mut live.successor
+            && live.wind_down.is_due()
             && successor.incumbents.awaited.is_empty()
             && (is_pressed || successor.newcomers.awaited.is_empty())
             && let Some(rank_0) = live.wind_down.rank_0.clone()

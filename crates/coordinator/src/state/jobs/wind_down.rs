@@ -19,6 +19,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::{self as protocol, CommitAck, GenerationId, SaveOrder};
 
 use crate::state::health::deadline::USUAL_STEPS_ALLOWED;
+use crate::state::health::state_move_s;
 use crate::state::jobs::generation::Generation;
 use crate::state::jobs::successor::STEPS_TO_HAND_OVER;
 use crate::state::jobs::suitability::has_a_new_domain;
@@ -30,8 +31,12 @@ const WAIT_MAX: Duration = Duration::from_secs(600);
 const WAIT_MAX_IF_NEEDED: Duration = Duration::from_secs(5);
 /// For the save of a finished step. A client waits 60 s for its answer.
 pub(crate) const PAUSE_WAIT_MAX: Duration = Duration::from_secs(20);
-/// About what a hand-over costs, which the hosts that join must make up for.
+/// The least that a hand-over costs, which the hosts that join must make up for.
 const HAND_OVER_STEPS: f64 = 0.05;
+/// All hosts wait for about this part of the time that a newcomer's link needs for its state.
+const MOVE_SHARE_WAITED_FOR: f64 = 0.5;
+/// With less state than takes this long, a newcomer is ready at once.
+const PREPARED_EARLY_FROM_MOVE_S: f64 = 0.5;
 
 /// What the running generation is waited for, and what it has been told. It ends with the generation.
 #[derive(Default)]
@@ -63,6 +68,8 @@ pub(crate) struct WindDown {
     /// The step after which its hosts have stopped.
     pub(super) last_step: Option<u64>,
     pub(super) wants_a_successor: bool,
+    /// Whether that is only prepared, because its newcomers do not pay for a hand-over yet.
+    is_early: bool,
     /// How many successors have been drafted, and whether one is still being planned.
     pub(super) drafts: u32,
     pub(super) is_drafting: bool,
@@ -94,13 +101,13 @@ impl WindDown {
     }
 
     pub(super) fn may_hand_over(&self) -> bool {
-        self.is_due() && !self.is_overdue && !self.must_restart && self.last_step.is_none()
+        (self.is_due() || self.is_early) && !self.is_overdue && !self.must_restart && self.last_step.is_none()
     }
 
     /// Has the job planned again if a commit brings a `change` in the groups that its ramp allows. Too many groups would break the
     /// load promise, and a successor that is under way has the old plan, so neither is waited for.
     pub(super) fn follow_ramp(&mut self, change: Ordering) {
-        self.is_overdue |= change.is_lt() || change.is_gt() && self.is_due();
+        self.is_overdue |= change.is_lt() || change.is_gt() && (self.is_due() || self.is_early);
         self.has_outgrown_its_plan |= change.is_gt();
     }
 
@@ -152,7 +159,8 @@ impl JobEntry {
     }
 
     /// Hosts that merely join must make up for their hand-over within the steps that remain, and within as many as the generation
-    /// has taken. In a large job they so wait for each other, or for a host that leaves.
+    /// has taken, which is the best guess of the time until the next change. In a large job they so wait for each other, or take
+    /// the place of a host that leaves, and two changes cost one hand-over.
     pub(super) fn is_worth_changing_to(&self, hosts: &[HostId], now: Instant) -> bool {
         let Self { record, live: Live { grant, wind_down, .. } } = self;
         let only_grows = !wind_down.is_due() && grant.iter().all(|id| hosts.binary_search(id).is_ok());
@@ -161,7 +169,14 @@ impl JobEntry {
         };
         let remaining = record.submission.job.spec.steps.saturating_sub(record.saved_step()) as f64;
         let steps = (1.0 + (now - began_at).div_duration_f64(step)).min(remaining);
-        steps * (hosts.len() - grant.len()) as f64 >= HAND_OVER_STEPS * hosts.len() as f64
+        let waited_s = MOVE_SHARE_WAITED_FOR * state_move_s(&self.live, hosts.len());
+        let cost_steps = HAND_OVER_STEPS.max(waited_s / step.as_secs_f64());
+        steps * (hosts.len() - grant.len()) as f64 >= cost_steps * hosts.len() as f64
+    }
+
+    /// Whether newcomers that wait should get ready meanwhile. A notice may leave them too little time to touch much memory.
+    pub(super) fn prepares_early(&self) -> bool {
+        state_move_s(&self.live, self.live.grant.len()) > PREPARED_EARLY_FROM_MOVE_S
     }
 }
 
@@ -281,7 +296,8 @@ impl State {
         let can_trade = !self.is_being_upgraded()
             || self.have_one_protocol(self.jobs[job].live.grant.iter().chain(ready));
         let Live { wind_down, grant, leaving, suspicion, .. } = &mut self.job(job).live;
-        let is_held_back = ready != grant;
+        let is_held_back = ready != grant && !wait.is_early;
+        wind_down.is_early = ready != grant && wait.is_early;
         wind_down.slow_hosts.retain(|id, _| leaving.binary_search(id).is_ok());
         wind_down.deadline = wind_down.slow_hosts.values().copied().chain(notice_ends_at).min();
         wind_down.due_since = wind_down
@@ -348,6 +364,8 @@ pub(super) struct Wait {
     pub is_allowed: bool,
     /// Whether another job needs some of its hosts to recover.
     pub is_needed: bool,
+    /// Whether hosts only join, and are not worth a hand-over yet.
+    pub is_early: bool,
 }
 
 #[cfg(test)]
@@ -400,6 +418,16 @@ pub(crate) mod tests {
         entry.live.health.stall = Some(Stall { waits_for: "messages", host: None, reason: String::new() });
         let has_stalled = |age_s| entry.has_stalled_generation(start + Duration::from_secs(age_s));
         assert_eq!([40, 60].map(has_stalled), [false, true]);
+    }
+
+    #[test]
+    fn a_lone_newcomer_to_a_large_job_waits_for_a_leaver_or_for_a_calm_time() {
+        let start = Instant::now();
+        let entry = large_job(start);
+        let is_worth =
+            |numbers, age_s| entry.is_worth_changing_to(&hosts(numbers), start + Duration::from_secs(age_s));
+        assert_eq!([is_worth(0..16, 60), is_worth(0..16, 120)], [false, true]);
+        assert!(is_worth(1..16, 0) && is_worth(0..30, 0));
     }
 
     #[test]
