@@ -125,7 +125,7 @@ impl State {
             if wait.is_early && !entry.prepares_early() {
                 ready.clone_from(&entry.live.grant);
             }
-            if let Some(survivors) = survivors_with_the_model(entry, &ready).filter(|_| !wait.is_allowed) {
+            if let Some(survivors) = entry.survivors_to_restart_on(&ready).filter(|_| !wait.is_allowed) {
                 ready = survivors;
             }
             let live = &mut entry.live;
@@ -179,18 +179,6 @@ fn ready_hosts(live: &Live, target: &[HostId], in_use: &BTreeSet<HostId>) -> Vec
     let proven = Vec::from_iter(free.iter().filter(is_proven).cloned());
     // A job that cannot run without its new hosts has nothing to lose by trying them.
     if proven.len() >= live.hosts_needed { proven } else { free }
-}
-
-/// Those of the `ready` hosts on which a job with its own code restarts after a fault, if they are enough. Any other would first
-/// have to build the model, which it can do in a hand-over, while these train.
-fn survivors_with_the_model(JobEntry { record, live }: &JobEntry, ready: &[HostId]) -> Option<Vec<HostId>> {
-    let is_restart = live.interruption.is_some() && record.saved_step() > 0;
-    // A step is confirmed by other hosts than those that computed it.
-    if !record.submission.job.runs_code() || !is_restart || live.suspicion.unconfirmed.is_some() {
-        return None;
-    }
-    let survivors = Vec::from_iter(ready.iter().filter(|id| live.grant.binary_search(id).is_ok()).cloned());
-    (survivors.len() >= live.hosts_needed.max(1)).then_some(survivors)
 }
 
 fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<Claim> {

@@ -37,6 +37,8 @@ const HAND_OVER_STEPS: f64 = 0.05;
 const MOVE_SHARE_WAITED_FOR: f64 = 0.5;
 /// With less state than takes this long, a newcomer is ready at once.
 const PREPARED_EARLY_FROM_MOVE_S: f64 = 0.5;
+/// A restart leaves its newcomers to a hand-over only if that gains this much.
+const SECOND_CHANGE_WORTH_S: f64 = 2.0;
 
 /// What the running generation is waited for, and what it has been told. It ends with the generation.
 #[derive(Default)]
@@ -177,6 +179,25 @@ impl JobEntry {
     /// Whether newcomers that wait should get ready meanwhile. A notice may leave them too little time to touch much memory.
     pub(super) fn prepares_early(&self) -> bool {
         state_move_s(&self.live, self.live.grant.len()) > PREPARED_EARLY_FROM_MOVE_S
+    }
+
+    /// Those of the `ready` hosts that the job has, if it restarts sooner on those after a fault. All would wait while a newcomer built
+    /// a job's own model, or read its share over one link. It can do either in a hand-over, while the survivors train.
+    pub(super) fn survivors_to_restart_on(&self, ready: &[HostId]) -> Option<Vec<HostId>> {
+        let Self { record, live } = self;
+        let is_restart = live.interruption.is_some() && record.saved_step() > 0;
+        // A step is confirmed by other hosts than those that computed it.
+        if !is_restart || live.suspicion.unconfirmed.is_some() {
+            return None;
+        }
+        let survivors =
+            Vec::from_iter(ready.iter().filter(|id| live.grant.binary_search(id).is_ok()).cloned());
+        let [new_share, lost_share] =
+            [ready.len(), live.grant.len()].map(|hosts| 1.0 - survivors.len() as f64 / hosts.max(1) as f64);
+        let spared_s = (1.0 - MOVE_SHARE_WAITED_FOR - lost_share) * state_move_s(live, ready.len());
+        let pays = |step: Duration| spared_s > SECOND_CHANGE_WORTH_S + new_share * step.as_secs_f64();
+        let is_sooner = record.submission.job.runs_code() || self.step_time().is_some_and(pays);
+        (is_sooner && survivors.len() >= live.hosts_needed.max(1)).then_some(survivors)
     }
 }
 
@@ -377,6 +398,7 @@ pub(crate) mod tests {
     use crate::record::tests::{record_at, submission};
     use crate::state::Event;
     use crate::state::health::Stall;
+    use crate::state::job::Interruption;
     use crate::state::tests::pool;
 
     fn hosts(numbers: std::ops::Range<u32>) -> Vec<HostId> {
@@ -428,6 +450,24 @@ pub(crate) mod tests {
             |numbers, age_s| entry.is_worth_changing_to(&hosts(numbers), start + Duration::from_secs(age_s));
         assert_eq!([is_worth(0..16, 60), is_worth(0..16, 120)], [false, true]);
         assert!(is_worth(1..16, 0) && is_worth(0..30, 0));
+    }
+
+    #[test]
+    fn a_large_job_restarts_without_its_spare_unless_it_needs_it_or_has_lost_many() {
+        let start_on = |hosts_needed, ready: std::ops::Range<u32>| {
+            let (mut entry, ready) = (large_job(Instant::now()), hosts(ready));
+            entry.live.hosts_needed = hosts_needed;
+            assert_eq!(entry.survivors_to_restart_on(&ready), None);
+            entry.live.interruption = Some(Interruption::now("a loss".into()));
+            // The scheduler asks again before the generation has started.
+            for _ in 0..2 {
+                entry.live.grant = entry.survivors_to_restart_on(&ready).unwrap_or(ready.clone());
+            }
+            entry.live.grant
+        };
+        assert_eq!(start_on(13, 1..16), hosts(1..15));
+        assert_eq!(start_on(15, 1..16), hosts(1..16));
+        assert_eq!(start_on(4, 8..23), hosts(8..23));
     }
 
     #[test]
