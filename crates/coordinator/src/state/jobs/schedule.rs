@@ -121,17 +121,21 @@ impl State {
         for ((id, target), mut wait) in targets.into_iter().zip(waits) {
             let entry = self.job(&id);
             let mut ready = ready_hosts(&entry.live, &target, &in_use);
+            let is_outgrown = entry.is_outgrown_by(&ready);
+            wait.is_allowed &= !is_outgrown;
             wait.is_early = wait.is_allowed && !entry.is_worth_changing_to(&ready, now);
             if wait.is_early && !entry.prepares_early() {
                 ready.clone_from(&entry.live.grant);
             }
-            if let Some(survivors) = entry.survivors_to_restart_on(&ready).filter(|_| !wait.is_allowed) {
+            if let Some(survivors) =
+                entry.survivors_to_restart_on(&ready).filter(|_| !wait.is_allowed && !is_outgrown)
+            {
                 ready = survivors;
             }
             let live = &mut entry.live;
             let is_kept = |host: &HostId| target.binary_search(host).is_ok();
             // Hosts that keep coming back must not end each generation before it has saved a step.
-            let must_wait = live.awaits_first_step && live.grant.iter().all(is_kept);
+            let must_wait = live.awaits_first_step && !is_outgrown && live.grant.iter().all(is_kept);
             let is_held_back = ready != live.grant && (wait.is_allowed || must_wait);
             let grant = if is_held_back { live.grant.clone() } else { ready.clone() };
             let joining = target.iter().filter(|host| grant.binary_search(host).is_err());

@@ -5,7 +5,7 @@
 //! Invariants:
 //! - Only a generation whose hosts are all there, and sound or only mildly slow, is waited for. A fault ends it at once.
 //! - Every wait for a host to go is bounded. It ends when the generation stalls, unless a notice bounds it and the leaver is not at fault.
-//! - Hosts that only join wait for as long as it takes.
+//! - Hosts that only join wait for as long as it takes, unless they far outnumber those of a generation that has just begun.
 //! - A pause waits before it changes the job's record, so no step is saved after its answer.
 //! - While an order is ending a generation, its hosts get no commit ack that would let them run on into steps that nobody saves.
 
@@ -37,6 +37,8 @@ const HAND_OVER_STEPS: f64 = 0.05;
 const MOVE_SHARE_WAITED_FOR: f64 = 0.5;
 /// With less state than takes this long, a newcomer is ready at once.
 const PREPARED_EARLY_FROM_MOVE_S: f64 = 0.5;
+/// So many times the hosts, and at least its square, are worth a restart.
+const OUTGROWN_BY: usize = 4;
 /// A restart leaves its newcomers to a hand-over only if that gains this much.
 const SECOND_CHANGE_WORTH_S: f64 = 2.0;
 
@@ -179,6 +181,20 @@ impl JobEntry {
     /// Whether newcomers that wait should get ready meanwhile. A notice may leave them too little time to touch much memory.
     pub(super) fn prepares_early(&self) -> bool {
         state_move_s(&self.live, self.live.grant.len()) > PREPARED_EARLY_FROM_MOVE_S
+    }
+
+    /// Whether a generation has begun on the first few of many hosts, so that the `ready` ones would finish its first step sooner by
+    /// starting again. Hosts that keep being lost get no second chance at that, and a job's own model takes too long to build.
+    pub(super) fn is_outgrown_by(&self, ready: &[HostId]) -> bool {
+        let live = &self.live;
+        live.awaits_first_step
+            && live.failures <= 1
+            && !self.record.submission.job.runs_code()
+            && ready.len() >= OUTGROWN_BY * live.grant.len().max(OUTGROWN_BY)
+            && live
+                .health
+                .computing()
+                .is_none_or(|it| it.step == self.record.saved_step() + 1 && it.share_done < 0.5)
     }
 
     /// Those of the `ready` hosts that the job has, if it restarts sooner on those after a fault. All would wait while a newcomer built
@@ -468,6 +484,16 @@ pub(crate) mod tests {
         assert_eq!(start_on(13, 1..16), hosts(1..15));
         assert_eq!(start_on(15, 1..16), hosts(1..16));
         assert_eq!(start_on(4, 8..23), hosts(8..23));
+    }
+
+    #[test]
+    fn only_a_first_step_is_given_up_for_far_more_hosts() {
+        let mut entry = large_job(Instant::now());
+        assert!(!entry.is_outgrown_by(&hosts(0..60)));
+        entry.live.awaits_first_step = true;
+        assert!(entry.is_outgrown_by(&hosts(0..60)) && !entry.is_outgrown_by(&hosts(0..59)));
+        entry.live.failures = 2;
+        assert!(!entry.is_outgrown_by(&hosts(0..60)));
     }
 
     #[test]
