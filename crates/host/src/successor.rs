@@ -4,13 +4,15 @@
 //! - The predecessor never depends on its successor. It saves its last step whatever becomes of that.
 //! - That save waits until the working copies have left the link, or cannot, since the next step waits for them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{SetOnce, oneshot};
 use trimtab_checkpoint::files::Peer;
 use trimtab_net::collectives::{Communicator, MeshError, Tag};
 use trimtab_protocol::vitals::PYTHON_IS_BLOCKED;
@@ -23,6 +25,9 @@ use crate::{Host, generation};
 
 const PYTHON_START_MAX: Duration = Duration::from_secs(12);
 const RECEIPT: Tag = Tag { sequence: 0, kind: 1, indices: [0; 3] };
+
+/// The chunks that only pass through this host, each as soon as it has arrived.
+type Relayed = BTreeMap<u32, SetOnce<Bytes>>;
 
 /// Says who inherits from a generation on this host. Cheap to clone.
 #[derive(Clone, Default)]
@@ -51,7 +56,11 @@ impl Will {
     pub fn name_heir(&self, trade: &Trade) -> oneshot::Receiver<Legacy> {
         let ((legacy, receiver), mut heir) = (oneshot::channel(), self.0.lock());
         if !matches!(*heir, Heir::TooLate) {
-            *heir = Heir::Named { gives: trade.gives.iter().map(|it| it.chunks.clone()).collect(), legacy };
+            let relayed = relayed(trade);
+            *heir = Heir::Named {
+                gives: trade.gives.iter().map(|it| own_chunks(it, &relayed)).collect(),
+                legacy,
+            };
         }
         receiver
     }
@@ -128,44 +137,77 @@ fn peers_by_rank(trade: &Trade, own: &Peer) -> Vec<Peer> {
     peers
 }
 
+fn relayed(Trade { gives, takes, .. }: &Trade) -> Relayed {
+    let taken = BTreeSet::from_iter(takes.iter().flat_map(|it| &it.chunks));
+    let given = gives.iter().flat_map(|it| &it.chunks);
+    given.filter(|chunk| taken.contains(chunk)).map(|&chunk| (chunk, SetOnce::new())).collect()
+}
+
+/// Those that this host has owned, or is to own.
+fn own_chunks(Move { chunks, .. }: &Move, relayed: &Relayed) -> Vec<u32> {
+    chunks.iter().copied().filter(|chunk| !relayed.contains_key(chunk)).collect()
+}
+
 async fn exchange(
     communicator: &Communicator,
     peers: &[Peer],
-    Trade { gives, takes, .. }: &Trade,
+    trade @ Trade { gives, takes, .. }: &Trade,
     legacy: Option<oneshot::Receiver<Legacy>>,
 ) -> Result<Inheritance, Fault> {
+    let relayed = &relayed(trade);
     let giving = async {
         let Some(legacy) = OptionFuture::from(legacy).await else { return Ok(Inheritance::default()) };
         let Legacy { kept, parcels, holds_back_the_save } =
             legacy.map_err(|_| Fault::Refused("its predecessor has left it nothing".into()))?;
-        let given = gives.iter().zip(parcels).map(|(to, parcel)| give(communicator, to, parcel));
+        let given = gives.iter().zip(parcels).map(|(to, parcel)| give(communicator, to, parcel, relayed));
         try_join_all(given).await.map_err(|error| link_fault(peers, &error))?;
         drop(holds_back_the_save);
         Ok(kept)
     };
-    let taking = try_join_all(takes.iter().map(|from| take(communicator, from)));
+    let taking = try_join_all(takes.iter().map(|from| take(communicator, from, relayed)));
     let (mut inheritance, taken) =
         try_join(giving, taking.map(|it| it.map_err(|error| link_fault(peers, &error)))).await?;
-    takes.iter().zip(taken).for_each(|(from, parcel)| inheritance.add(from.chunks.clone(), parcel));
+    takes.iter().zip(taken).for_each(|(from, parcel)| inheritance.add(own_chunks(from, relayed), parcel));
     tracing::debug!(target: "hand_over", stage = "has traded");
     Ok(inheritance)
 }
 
-async fn give(communicator: &Communicator, to: &Move, parcel: Parcel) -> Result<(), MeshError> {
-    for (index, part) in parcel.into_iter().enumerate() {
-        communicator.send(to.rank, part_tag(index), vec![part])?;
+async fn give(
+    communicator: &Communicator,
+    to: &Move,
+    parcel: Parcel,
+    relayed: &Relayed,
+) -> Result<(), MeshError> {
+    let (mut own, mut parts) = (parcel.into_iter(), parts(to, relayed));
+    // Its own go first, since relays could otherwise wait for each other.
+    parts.sort_by_key(|(_, place)| place.is_some());
+    for (tag, place) in parts {
+        let part = match place {
+            Some(place) => place.wait().await.clone(),
+            None => own.next().expect("the parcel was packed for this move"),
+        };
+        communicator.send(to.rank, tag, vec![part])?;
     }
     tracing::debug!(target: "hand_over", stage = "has given");
     communicator.receive(to.rank, RECEIPT).await.map(drop)
 }
 
-async fn take(communicator: &Communicator, from: &Move) -> Result<Parcel, MeshError> {
-    let parts = (0..=from.chunks.len()).map(|index| communicator.receive(from.rank, part_tag(index)));
-    let parcel = try_join_all(parts).await?.concat();
+async fn take(communicator: &Communicator, from: &Move, relayed: &Relayed) -> Result<Parcel, MeshError> {
+    let receive = async |(tag, place): (Tag, Option<&SetOnce<Bytes>>)| {
+        let mut received = communicator.receive(from.rank, tag).await?;
+        if let Some(place) = place {
+            // The new owner refuses a part that is not whole.
+            let _ = place.set(std::mem::take(&mut received).pop().unwrap_or_default());
+        }
+        Ok(received)
+    };
+    let parcel = try_join_all(parts(from, relayed).into_iter().map(receive)).await?.concat();
     tracing::debug!(target: "hand_over", stage = "has taken");
     communicator.send(from.rank, RECEIPT, Vec::new()).map(|()| parcel)
 }
 
-fn part_tag(index: usize) -> Tag {
-    Tag { sequence: index as u64, kind: 0, indices: [0; 3] }
+/// The header and then the chunks, each with its place if it is relayed.
+fn parts<'a>(Move { chunks, .. }: &Move, relayed: &'a Relayed) -> Vec<(Tag, Option<&'a SetOnce<Bytes>>)> {
+    let tags = (0..).map(|sequence| Tag { sequence, kind: 0, indices: [0; 3] });
+    tags.zip([None].into_iter().chain(chunks.iter().map(|chunk| relayed.get(chunk)))).collect()
 }

@@ -46,6 +46,7 @@ pub struct Preparation {
 }
 
 /// The chunks that change owners, as one host sees them. They travel in a mesh of their own, which has the hosts of both generations.
+/// Since protocol 16, a host that both takes and gives a chunk only relays it.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Trade {
     pub mesh_id: u128,

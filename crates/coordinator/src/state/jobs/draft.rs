@@ -8,7 +8,8 @@ use trimtab_job::placement::SavePlan;
 use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_protocol::{GenerationId, HostInfo, LastRank, Move, Preparation, Role, Trade};
 
-use crate::state::jobs::assign::{mesh_id, placement};
+use crate::state::jobs::assign::{host_shapes, mesh_id, placement};
+use crate::state::jobs::relays::{Moves, through_relays};
 
 /// A successor's hosts, each with what it did last.
 pub(crate) struct Draft {
@@ -24,6 +25,7 @@ pub(crate) struct Draft {
     /// Of both kinds of host.
     pub sessions: BTreeMap<HostId, u64>,
     pub ranks_on_probation: Vec<usize>,
+    pub may_relay: bool,
 }
 
 impl Draft {
@@ -67,13 +69,20 @@ impl Draft {
             trade: Trade { mesh_id: trade_id, rank, gives: Vec::new(), takes: Vec::new() },
         };
         let mut preparations = Vec::from_iter((0..parties.len()).map(prepare));
-        let mut moves = BTreeMap::<_, Vec<u32>>::new();
+        let mut moves = Moves::new();
         for (from, (_, last)) in parties.iter().enumerate() {
             for &chunk in last.iter().flat_map(|last| &last.owned_chunks) {
                 moves.entry((from, first.placement.owners[chunk as usize] as usize)).or_default().push(chunk);
             }
         }
-        for ((from, to), chunks) in moves.into_iter().filter(|((from, to), _)| from != to) {
+        moves.retain(|(from, to), _| from != to);
+        let shapes = host_shapes(self.parties().map(|(info, _)| info));
+        let mut relays =
+            Vec::from_iter((0..trainers.len()).filter(|&it| self.may_relay && parties[it].1.is_some()));
+        // The last step's copies are about to fill the stable hosts' links.
+        relays.sort_by_key(|&rank| !shapes[rank].is_spot);
+        let machines = Vec::from_iter(shapes.iter().map(|shape| shape.machine));
+        for ((from, to), chunks) in through_relays(moves, &machines, &relays) {
             let with = |rank: usize| Move { rank, peer: parties[rank].0.clone(), chunks: chunks.clone() };
             preparations[from].trade.gives.push(with(to));
             preparations[to].trade.takes.push(with(from));

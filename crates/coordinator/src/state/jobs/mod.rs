@@ -28,6 +28,7 @@ pub(crate) mod own_code;
 mod protocols;
 mod ranks;
 pub(crate) mod recoveries;
+mod relays;
 mod schedule;
 mod stable_room;
 pub(crate) mod successor;
