@@ -22,6 +22,7 @@ mod leader_link;
 mod machine;
 mod manifest_writer;
 mod meter;
+mod prefault;
 mod python;
 mod recompute;
 mod replay_service;

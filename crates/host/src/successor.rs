@@ -21,6 +21,7 @@ use trimtab_train::{Inheritance, Parcel, TrainError, Trainer};
 
 use crate::faults::link_fault;
 use crate::leader_link::{LeaderLink, Reporter};
+use crate::prefault::prefault;
 use crate::{Host, generation};
 
 const PYTHON_START_MAX: Duration = Duration::from_secs(12);
@@ -103,7 +104,14 @@ pub(super) async fn run(
     let communicator = host.join_mesh(trade.mesh_id, trade.rank, &peers).communicator(0);
     communicator.open_links(trade.gives.iter().chain(&trade.takes).map(|it| it.rank));
     let trading = async {
-        match exchange(&communicator, &peers, &trade, legacy).await {
+        let newcomer = role.as_ref().filter(|_| legacy.is_none());
+        let warming = OptionFuture::from(newcomer.map(|role| prefault(&host, role)));
+        let traded = tokio::select! {
+            biased;
+            traded = exchange(&communicator, &peers, &trade, legacy) => traded,
+            never = warming.then(|_| std::future::pending()) => never,
+        };
+        match traded {
             Ok(inheritance) => drop(bequeath.send(inheritance)),
             Err(fault) => reporter.report_failure(fault).await,
         }
@@ -112,7 +120,7 @@ pub(super) async fn run(
         drop(communicator);
     };
     let working = async {
-        match role {
+        match role.clone() {
             Some(role) => generation::run(host.clone(), role, Some(inheritance.boxed()), leader, will).await,
             None => drop(inheritance.await),
         }
