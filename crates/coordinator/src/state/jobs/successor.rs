@@ -50,6 +50,7 @@ pub(crate) struct Successor {
     /// The session of each host of either generation.
     pub sessions: BTreeMap<HostId, u64>,
     asked_at: Instant,
+    asked_after_step: u64,
     incumbents: Readiness,
     newcomers: Readiness,
     /// Whether the predecessor has been told to end.
@@ -127,7 +128,16 @@ impl State {
             let patience = if record.submission.job.runs_code() { PREPARING_CODE_MAX } else { PREPARING_MAX };
             // A host's threads may be taken by the overdue step, which has deadlines of its own.
             let are_busy = live.health.stall.is_some() && !successor.incumbents.awaited.is_empty();
-            if successor.is_awaited() && !is_settled && !are_busy && now >= successor.asked_at + patience {
+            // A slow step that advances is no stall, and a join can wait until it is saved.
+            let can_wait = live.leaving.is_empty()
+                && record.submission.job.spec.save.every == 1
+                && record.saved_step() == successor.asked_after_step;
+            if successor.is_awaited()
+                && !is_settled
+                && !are_busy
+                && !can_wait
+                && now >= successor.asked_at + patience
+            {
                 self.give_up_successor(job, "its hosts are not ready in time");
             } else if !self.lost_sessions(&successor.sessions).is_empty()
                 || !is_settled
@@ -205,6 +215,7 @@ impl State {
             role,
             sessions: sessions.clone(),
             asked_at: Instant::now(),
+            asked_after_step: self.jobs[job].record.saved_step(),
             incumbents: Readiness { awaited: incumbents, ..Readiness::default() },
             newcomers: Readiness { awaited: newcomers, ..Readiness::default() },
             is_due: false,
