@@ -3,6 +3,7 @@
 //! The nemesis excuses a file whose copy it has destroyed, and a log's files outlive many steps. So these tests look at the
 //! disks with no excuses, and demand that each of a chunk's hosts has all of it.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Layout, Order, Testbed};
@@ -51,6 +52,10 @@ fn intact_files(disk: &Files) -> Vec<File> {
 
 /// The chunks of the committed step, and for each the number of disks that alone have all of it.
 fn chunks(cluster: &Scripted<'_>) -> Vec<(Source, usize)> {
+    chunks_and_holders(cluster).into_iter().map(|(source, holders)| (source, holders.len())).collect()
+}
+
+fn chunks_and_holders(cluster: &Scripted<'_>) -> Vec<(Source, BTreeSet<usize>)> {
     let disks: Vec<Vec<File>> =
         cluster.layout().hosts().map(|host| intact_files(&cluster.files(host))).collect();
     let is_committed = |file: &&File| {
@@ -61,8 +66,8 @@ fn chunks(cluster: &Scripted<'_>) -> Vec<(Source, usize)> {
     let manifest = Manifest::from_file(disks.iter().flatten().find(is_committed).unwrap()).unwrap();
     let count = |source: Source| {
         let has_all =
-            |disk: &&Vec<File>| source.extents().all(|it| disk.iter().any(|file| *file.id() == it.file));
-        let holders = disks.iter().filter(has_all).count();
+            |&host: &usize| source.extents().all(|it| disks[host].iter().any(|file| *file.id() == it.file));
+        let holders = (0..disks.len()).filter(has_all).collect();
         (source, holders)
     };
     manifest.sources(|_| true, |_| Vec::new()).into_iter().map(count).collect()
@@ -172,6 +177,39 @@ fn the_first_step_after_a_loss_has_all_its_copies_and_most_logs_go_on() {
                 chunks(cluster).iter().filter(|(it, _)| it.snapshot.file.step == recovery.step).count();
             assert!(late <= 4, "{late} chunks, with {copies} copies and without host {lost}");
             assert!(recovery.serving_seconds.is_some_and(|seconds| seconds > 0.0), "{recovery:?}");
+        });
+    }
+}
+
+/// A chunk travels once for each further disk that gets it. The job has eight hosts, of which the first three are stable.
+#[test]
+fn the_chunks_that_a_leaver_did_not_hold_stay_on_their_disks() {
+    const LEAVER: usize = 4;
+    for seed in 0..4 {
+        let mut scenario =
+            Scenario { hosts_wanted: 8, spot_hosts: 6, snapshot_every: Some(4), ..Scenario::clean(0) };
+        scenario.layout = Layout { host_count: 9, racks: 9, copies: 2, ..scenario.layout };
+        scenario.weather.phase_ms_max = 200;
+        let settings = ["save.keep_every=0", "model.experts=64", "tokens_per_step=512", "eval.every=0"];
+        SIMULATOR.run_script(seed, &scenario, &settings, |cluster| {
+            cluster.answers_while_computing = true;
+            save_more(cluster, 8);
+            // The first notice finds a spare. After the second, a few chunks may leave a host that now has more than its share.
+            for (leaver, journeys_max) in [(LEAVER, 0), (LEAVER + 1, 8)] {
+                let experts = |it: &Scripted<'_>| chunks_and_holders(it).into_iter().take(64).map(|it| it.1);
+                let before = Vec::from_iter(experts(cluster));
+                let mut ever = before.clone();
+                assert!(before.iter().any(|it| it.contains(&leaver)) && cluster.give_notice(leaver, 25_000));
+                for _ in 0..10 {
+                    save_more(cluster, 1);
+                    ever.iter_mut().zip(experts(cluster)).for_each(|(ever, now)| ever.extend(now));
+                }
+                assert!(cluster.has_exited(leaver));
+                let others = before.iter().zip(&ever).filter(|(before, _)| !before.contains(&leaver));
+                let journeys: usize = others.map(|(before, ever)| ever.len() - before.len()).sum();
+                assert!(journeys <= journeys_max, "seed {seed}, without {leaver}: {journeys}");
+            }
+            cluster.verify("job");
         });
     }
 }

@@ -6,17 +6,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use trimtab_checkpoint::files::{FileId, Peer, Source};
 use trimtab_checkpoint::sabotage::{Bug, planted};
-use trimtab_checkpoint::saved::{
-    Manifest, Site, Spread, drop_log, history, repair_targets, scattered_copysets,
-};
+use trimtab_checkpoint::saved::{Manifest, Site, Spread, drop_log, history, scattered_copysets};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
-use trimtab_job::placement::{Chunks, HostShape, OwnerHint, Placement, SavePlan};
+use trimtab_job::placement::{Chunks, Content, HostShape, OwnerHint, Placement, SavePlan};
 use trimtab_protocol::{Assignment, DropLogEnd, Head, HostInfo, LastRank, Role};
 
 use crate::inventory::{HostInventory, Inventory};
 use crate::record::JobRecord;
 use crate::state::jobs::generation::Plan;
+use crate::state::jobs::partners::{Log, as_safe_as, copysets_of_chunks};
 use crate::state::jobs::stable_room;
 use crate::state::repair::disks::{Disk, Disks};
 
@@ -83,7 +82,8 @@ pub(crate) fn assignments(
     let mut copysets = scattered_copysets(&sites, size, copies, plan.copysets);
     let room_of = |id: &HostId| inventory.index_of(id).map_or(0, |host| inventory.room_bytes(host));
     let mut room_bytes = Vec::from_iter(hosts.iter().map(|host| room_of(&host.peer.id)));
-    let is_tight = has_spot_hosts && stable_room::is_tight(&copysets, plan, &sites, &room_bytes);
+    let lacks_slack = stable_room::is_tight(&copysets, plan, &sites, &room_bytes);
+    let is_tight = has_spot_hosts && lacks_slack;
     if is_tight {
         // This generation's files will take the place of these.
         let trained = sources.iter().flatten().filter(|source| !chunks.is_frozen(source.index));
@@ -97,11 +97,32 @@ pub(crate) fn assignments(
         copysets = scattered_copysets(&sites, size, copies, plan.copysets);
         stable_room::deal_by_room(&mut copysets, &sites, &room_bytes, copies);
     }
-    let writable: BTreeMap<&Peer, Site<'_>> =
-        copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, sites[site])).collect();
+    let writable: BTreeMap<&Peer, usize> =
+        copysets.iter().flatten().flatten().map(|&site| (&hosts[site].peer, site)).collect();
+    let log_sites = |source: &Source, copyset: &[usize]| log_holders(source, &writable, copyset, &sites);
+    let logs_of = |(sources, planned): (&Vec<Source>, &Vec<Vec<usize>>)| {
+        Vec::from_iter(sources.iter().map(|source| Log {
+            bytes: match chunks.get(source.index) {
+                Some(Content::Model(id)) => chunks.description().size_of(id).state_bytes(),
+                _ => 0,
+            },
+            holders: log_sites(&planned_copies.added_to(source), &planned[0]),
+        }))
+    };
+    // Chunks that keep their partners may take more of a disk than admission has asked for.
+    let of_chunks = match plan.has_log() && !lacks_slack {
+        true => {
+            copysets_of_chunks(&sites, &copysets, &Vec::from_iter(sources.iter().zip(&copysets).map(logs_of)))
+        }
+        false => vec![Vec::new(); size],
+    };
     let mut rollback_bytes = BTreeMap::<&Peer, u64>::new();
-    for &site in copysets.iter().flatten().flatten() {
-        *rollback_bytes.entry(&hosts[site].peer).or_default() += plan.rollback_bytes();
+    for (of_chunks, planned) in of_chunks.iter().zip(&copysets) {
+        let sets = if of_chunks.is_empty() { planned } else { of_chunks };
+        let bytes = plan.rollback_bytes() * planned.len() as u64 / sets.len() as u64;
+        sets.iter()
+            .flatten()
+            .for_each(|&site| *rollback_bytes.entry(&hosts[site].peer).or_default() += bytes);
     }
     let has_room_for_rollback = inventory.hosts.iter().enumerate().all(|(index, host)| {
         let share_bytes = job.spec.save.rollback_share() * inventory.room_bytes(index) as f64;
@@ -141,7 +162,7 @@ pub(crate) fn assignments(
     let holders_by_chunk = stable_room::holders_by_chunk(&copied, &keepers, disks, copies, may_stay);
     let holders_to_go_on = |source: &Source, copyset: &[usize]| {
         let Some(chosen) = holders_by_chunk.get(&source.index) else {
-            return log_holders(source, &writable, copyset, &sites);
+            return Some(peers(&log_sites(source, copyset))).filter(|it: &Vec<Peer>| !it.is_empty());
         };
         let copies = copyset.len();
         let found = Spread::of(chosen.iter().map(|host| host.site()), copies);
@@ -165,7 +186,7 @@ pub(crate) fn assignments(
         save_plan: plan,
         has_room_for_rollback,
         copyset: peers(&copysets[0]),
-        state_copysets: copysets.iter().map(peers).collect(),
+        state_copysets: of_chunks[rank].iter().chain(copysets).map(peers).collect(),
         log_holders: (sources[rank].iter().filter(|_| plan.builds_on_earlier_files()))
             .map(|source| planned_copies.added_to(source))
             .filter_map(|it| Some((it.index, holders_to_go_on(&it, &copysets[0])?)))
@@ -279,20 +300,17 @@ pub(super) fn log_holders_by_file(assignments: &[Assignment]) -> BTreeMap<FileId
     by_file
 }
 
-/// The hosts on which a chunk's log can go on. They have all of it, and keep it as safe as a `copyset` of its owner would.
-/// `writable` has each host that the generation writes to.
+/// The sites on which a chunk's log can go on. They have all of it, and keep it as safe as a `copyset` of its owner would.
+/// There are none otherwise. `writable` has the site of each host that the generation writes to.
 fn log_holders(
     source: &Source,
-    writable: &BTreeMap<&Peer, Site<'_>>,
+    writable: &BTreeMap<&Peer, usize>,
     copyset: &[usize],
     sites: &[Site<'_>],
-) -> Option<Vec<Peer>> {
-    let (peers, candidates): (Vec<&Peer>, Vec<Site<'_>>) =
-        source.holders().filter_map(|holder| Some((holder, *writable.get(holder)?))).unzip();
-    let chosen = repair_targets(&candidates, &[], |_| true, copyset.len());
-    let [found, planned] = [(&chosen[..], &candidates[..]), (copyset, sites)]
-        .map(|(set, sites)| Spread::of(set.iter().map(|&site| sites[site]), copyset.len()));
-    found.covers(&planned).then(|| chosen.iter().map(|&holder| peers[holder].clone()).collect())
+) -> Vec<usize> {
+    let mut holders = Vec::from_iter(source.holders().filter_map(|peer| writable.get(peer).copied()));
+    holders.sort_by_key(|&site| site != copyset[0]);
+    as_safe_as(copyset, &holders, sites).unwrap_or_default()
 }
 
 /// A job whose saved step can be loaded.

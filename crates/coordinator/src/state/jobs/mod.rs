@@ -25,6 +25,7 @@ pub(crate) mod hung_disks;
 mod identity;
 pub(crate) mod output;
 pub(crate) mod own_code;
+mod partners;
 mod protocols;
 mod ranks;
 pub(crate) mod recoveries;
