@@ -6,7 +6,7 @@
 | [slow-hosts](slow-hosts.md) | Hosts measure their processor, disk, link and process, and the leader compares them. |
 | [spot-hosts](spot-hosts.md) | One copy of every step lies on hosts that cannot be taken back. |
 | [hand-overs](hand-overs.md) | Joins, drains and notices are prepared in the background, and take effect between two steps. |
-| [replacing-a-host](replacing-a-host.md) | **Gone.** A large job's newcomer waits for a leaver, and takes its place through relays. |
+| [replacing-a-host](replacing-a-host.md) | A large job's newcomer waits for a leaver, and takes its place through relays. |
 | [planned-changes](planned-changes.md) | A join, drain, pause, preemption or SIGTERM saves a step first. |
 | [dead-links](dead-links.md) | Hosts probe each other, so that testing a link does not stop a job. |
 | [loading-by-progress](loading-by-progress.md) | A generation that loads is ended when nothing moves, and not after a fixed time. |

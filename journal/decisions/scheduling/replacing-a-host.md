@@ -1,6 +1,6 @@
 # Replacing a host of a large job is one change
 
-> **Gone.** The code that this entry measures is in `fbd7cd43`. It was taken out before any release, so that the next one holds only fixes.
+> The figures here are those of `fbd7cd43`. Its code was taken out before a release, and [restored later](#restoring-it). That build has not run on separate machines.
 
 ## The problem
 
@@ -68,6 +68,20 @@ Of 60 more with `--deliveries`, seeds 4940014, 4940022 and 4940025 missed the li
 - We first let a stall end the wait for a notice too. In a run with limited links, that threw away two computed steps 3 s into a notice of 12.
 - A newcomer's link and disk were both excused for three times as long as its state takes at 200 MB/s, or until its first commit. On an overloaded machine a disk was still busy with that save after 78 s, and was set aside. Disks now get twelve times.
 - Never restarting for a join has a limit. After a restart of the server, a job began on the first 25 of 1,000 hosts, and ran a whole step so. Four times the hosts now end a first step that is less than half done.
+
+## Restoring it
+
+The excuse for a newcomer's link and disk, and the rules for a join or a notice during a stall, had already come back as fixes. The rest had to fit what was fixed since.
+
+- **A spot host works until 1.5 s before its end, but its last copies are still due after four fifths.** One instant had served for both, so the pace of a hand-over of files would have lost its slack.
+- **There is one rule for restarting on the survivors.** A job with its own code had got one meanwhile, which rests on the job's interruption and needs no flag of its own. Large states now use that.
+  Such a job never gives up a first step for more hosts, since they would have to build its model.
+- **A batch ramp also ends a generation whose successor is only prepared early.** That successor has the old plan, and nothing would have planned again.
+- **Relays need protocol 16,** since the released 15 never had them.
+- We first left out the rule that a join waits until a slow step is saved, because a later fix waits while the job is stalled. `a_join_discards_nothing_of_a_step_that_is_overdue` then failed.
+  One message between two slow hosts had ended the stall, while a third was still busy. Both rules are needed.
+
+The simulator's jobs are too small to prepare a join early or to restart on survivors for their state, and its pools too small to give up a first step. Only unit tests cover those rules.
 
 ## What is missing
 
