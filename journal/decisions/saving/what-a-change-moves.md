@@ -1,6 +1,6 @@
 # What a change of hosts moves
 
-> **Gone.** The code that this entry measures is in `fbd7cd43`. It was taken out before any release, so that the next one holds only fixes.
+> The code of `fbd7cd43` was taken out before a release, and [restored later](#restoring-it). Only that section's figures are of the restored code.
 
 **The problem.** On 6 stable and 10 spot machines, ocean-16 [kept 33%](../step/deliveries.md#a-question-for-separate-machines) of its goodput when one was replaced each minute. A generation's first save came 15 s after its step.
 This entry is about the bytes. [Another](../scheduling/replacing-a-host.md) has the leader's decisions. A *share* is the state that one host owns, which is 2.5 GB for ocean-16, or about 3.5 GB with its logs.
@@ -55,6 +55,17 @@ On the 16 machines, with changes 1 to 3 and the leader's (`996050de`), against t
 
 Change 4 came from those logs. With no change of hosts, a save began 7 to 8 s into the next step, took 3 s for its gradients and 4 to 7 s for its snapshots, and often ended just as the step after that began, which had waited for it.
 A stable host replays for about two and a half owners, and read each log's entries from its disk one by one. **We have not timed that change by itself.** On 16 stable machines, builds before and after it took 20.1 and 19.9 s a step.
+
+## Restoring it
+
+The rules for the stable hosts' room came in between, and they go first.
+
+- **On tight stable disks no chunk keeps its partner.** Keeping them may put an eighth more on a disk than the plan does, and admission has not asked for that.
+- **An aim only chooses among hosts of the right kind.** A copy that should go to a spot host does so even if its next owner is stable. That rule also replaces our preference for spot hosts.
+- **Only a hand-over waits for files that repair is bringing.** After a fault, repair now gives way to a late load, so each could wait for the other. Owners therefore no longer follow planned copies either.
+  Nobody waits for frozen weights, or on tight disks, since those files come only with the next save.
+
+FIGURES
 
 ## What we did not build
 
