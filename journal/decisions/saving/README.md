@@ -6,7 +6,7 @@
 | [repair-on-machines](repair-on-machines.md) | What that repair took on 16 machines that lost a disk each minute. |
 | [commit-and-recovery](commit-and-recovery.md) | A step commits with one compare-and-swap, and every fault starts a new generation. |
 | [gradient-log](gradient-log.md) | A large job saves gradients in most steps, and a recovery moves only what was lost. |
-| [what-a-change-moves](what-a-change-moves.md) | Chunks keep their partners when hosts change, repair aims at their next owners, and a save that is waited for writes only gradients. |
+| [what-a-change-moves](what-a-change-moves.md) | Chunks keep their partners when hosts change. Repair that aims at their next owners, and saves that write only gradients, are **gone**. |
 | [long-histories](long-histories.md) | Old records are sealed as Parquet and spread over the hosts, so that a long job does not fill two disks. |
 | [save-interval](save-interval.md) | A job may save every Nth step, and a file's name gives the saved step before it. |
 | [forks](forks.md) | A changed job is a new job, which begins with hard links to its parent's files. |

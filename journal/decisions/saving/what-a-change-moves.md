@@ -1,6 +1,6 @@
 # What a change of hosts moves
 
-> The code of `fbd7cd43` was taken out before a release, and [restored later](#restoring-it). Only that section's figures are of the restored code.
+> The code that this entry measures is in `fbd7cd43`, and was taken out before a release. **Only change 1 has been [restored](#restoring-it).** Changes 2 to 4 are still gone.
 
 **The problem.** On 6 stable and 10 spot machines, ocean-16 [kept 33%](../step/deliveries.md#a-question-for-separate-machines) of its goodput when one was replaced each minute. A generation's first save came 15 s after its step.
 This entry is about the bytes. [Another](../scheduling/replacing-a-host.md) has the leader's decisions. A *share* is the state that one host owns, which is 2.5 GB for ocean-16, or about 3.5 GB with its logs.
@@ -58,14 +58,16 @@ A stable host replays for about two and a half owners, and read each log's entri
 
 ## Restoring it
 
-The rules for the stable hosts' room came in between, and they go first.
+The rules for the stable hosts' room came in between, and they go first. **On tight stable disks no chunk keeps its partner,** since that may put an eighth more on a disk than admission has asked for.
 
-- **On tight stable disks no chunk keeps its partner.** Keeping them may put an eighth more on a disk than the plan does, and admission has not asked for that.
-- **An aim only chooses among hosts of the right kind.** A copy that should go to a spot host does so even if its next owner is stable. That rule also replaces our preference for spot hosts.
-- **Only a hand-over waits for files that repair is bringing.** After a fault, repair now gives way to a late load, so each could wait for the other. Owners therefore no longer follow planned copies either.
-  Nobody waits for frozen weights, or on tight disks, since those files come only with the next save.
+On the build before it, `moved_bytes.py` counted 7.2, 15.8, 11.9 and 19.8 shares, in the order of the table above.
 
-FIGURES
+Changes 2 to 4 were fitted to the later code too, but are not ready.
+
+- **Repair's aims** fail their own test, in which each of a leaver's chunks may reach one further disk, or two without a spare. One reached three. We have not traced it.
+  They must also leave the kind of host to the rules for room, and no owner may wait for repair after a fault, since repair now gives way to a late load.
+- **Hurried saves and early replays** passed the simulator's suites before restarts were fitted into the admitted room. Together with the aims, both tests of that room then waited in vain for a save.
+  The three were not tried apart, and the cause may be the open fault of jobs without a log. A hurried save makes logs longer and the next save larger, which admission does not count.
 
 ## What we did not build
 

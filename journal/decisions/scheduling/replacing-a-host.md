@@ -1,6 +1,6 @@
 # Replacing a host of a large job is one change
 
-> The figures here are those of `fbd7cd43`. Its code was taken out before a release, and [restored later](#restoring-it). That build has not run on separate machines.
+> The figures here are those of `fbd7cd43`. Its code was taken out before a release, and [restored later](#restoring-it). That build has not run on separate machines, and lacks [three changes to saving](../saving/what-a-change-moves.md#restoring-it).
 
 ## The problem
 
