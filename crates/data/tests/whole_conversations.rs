@@ -344,10 +344,12 @@ fn token_ids_keep_their_loss_mask_and_lose_their_padding() {
         ("label", json!([-100, -100, 65, 65, 65, -100, -100])),
         ("assistant_mask", json!([0, 0, 1, 1, 1, 0, 0])),
         ("label_mask", json!([0, 0, 1, 1, 1, 0, 0])),
+        ("answer_start_idx", json!(2)),
     ] {
         assert_eq!(trained("", &with(row.clone(), key, mask)).unwrap(), "QQ[AAA]");
     }
     assert_refused("", &with(row.clone(), "labels", json!(b"QAAA___")), r#"has 65 in "labels""#);
+    assert_refused("", &with(row.clone(), "answer_start_idx", 8), "no index of its tokens");
     assert_refused("", &with(row, "loss_mask", json!([1])), "one integer for each token");
     assert_refused("", &json!({"input_ids": [256]}), "line 1 holds the token 256");
 }

@@ -32,7 +32,7 @@
 **A mistake on the way.** The first fix refused records that had worked, if a key that it now read held `-Infinity` or bytes. Those count only where a template can get them, as `test_a_value_that_no_template_gets_may_be_infinite_or_binary` checks.
 
 **Left as it is.** A template that prints no `tools`, as that of DeepSeek-V3, gives the text that it also gives when the model is served. Text before a lone `</think>` in an earlier answer counts as reasoning,
-since data for DeepSeek-R1 has no opening tag either. A set of shards with a gap is read, since people fetch subsets on purpose. A key that no list has is still ignored.
+since data for DeepSeek-R1 has no opening tag either. A set of shards with a gap is read, since people fetch subsets on purpose. A key that no list has is still ignored. NeMo's `answer_start_idx` was the last such key that we knew a trainer to read, and is now heeded.
 
 **Tests.** `no_text_beside_a_question_is_left_out_in_silence`, `rarer_keys_and_roles_give_the_text_of_the_usual_ones`, `an_example_that_a_number_marks_as_bad_is_refused`,
 `token_arrays_are_refused_beside_a_mask_that_excludes_some` and `a_table_beside_its_copy_in_another_format_is_refused`, and further cases in the tests of splits and token ids.

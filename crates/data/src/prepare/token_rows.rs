@@ -7,11 +7,14 @@ use super::records::{self, Fields, Record};
 use crate::DataError;
 
 const ATTENTION_MASK: &str = "attention_mask";
+/// NeMo gives the tokens before this index no loss.
+const ANSWER_START: &str = "answer_start_idx";
 /// The collators of transformers take the others for the first.
 const LABELS: [&str; 3] = ["labels", "label", "label_ids"];
 /// The keys of a record that count beside its tokens.
 pub(super) const KEYS: &[&str] = &[
     ATTENTION_MASK,
+    ANSWER_START,
     LABELS[0],
     LABELS[1],
     LABELS[2],
@@ -36,6 +39,14 @@ pub(super) fn parse(record: &Fields, field: &str) -> Result<TokenRow, String> {
         format!("has a list under {field:?} that holds neither token ids nor messages; use --field")
     })?;
     let (mut has_loss, mut is_kept) = (vec![true; tokens.len()], vec![true; tokens.len()]);
+    if let Some(json) = record.get(ANSWER_START).map(|it| it.get()).filter(|it| *it != "null") {
+        let prompt = json.parse().ok().and_then(|start: usize| has_loss.get_mut(..start));
+        prompt
+            .ok_or_else(|| {
+                format!("has an {ANSWER_START:?} that is no index of its tokens; repair or remove it")
+            })?
+            .fill(false);
+    }
     for (key, json) in
         KEYS.iter().copied().filter(|key| *key != field).filter_map(|key| Some((key, list(key)?)))
     {
