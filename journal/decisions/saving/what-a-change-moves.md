@@ -60,7 +60,14 @@ A stable host replays for about two and a half owners, and read each log's entri
 
 The rules for the stable hosts' room came in between, and they go first. **On tight stable disks no chunk keeps its partner,** since that may put an eighth more on a disk than admission has asked for.
 
-On the build before it, `moved_bytes.py` counted 7.2, 15.8, 11.9 and 19.8 shares, in the order of the table above.
+`moved_bytes.py` counted these shares, in one run each of development builds on a crowded machine. The later build also has the leader's rules, relays and the fix for room, so partners were not measured alone.
+
+| Change of hosts | Before | After |
+|---|---|---|
+| A notice, with a spare | 7.2 | Not run |
+| A notice | 15.8 | 5.9 |
+| A join | 11.9 | 2.0 |
+| A sudden loss | 19.8 | 9.4 |
 
 Changes 2 to 4 were fitted to the later code too, but are not ready.
 
