@@ -20,22 +20,12 @@ impl Default for Checksum {
 
 impl Checksum {
     /// Reads the bits of `values`.
+    #[inline]
     pub fn add(&mut self, values: &[f32]) {
-        let (whole, rest) = values.as_chunks::<WIDTH>();
-        Path::chosen().run(
-            #[inline(always)]
-            || {
-                let mut lanes = self.0;
-                for values in whole {
-                    add_lanes(&mut lanes, values);
-                }
-                self.0 = lanes;
-            },
-        );
-        add_lanes(&mut self.0, rest);
+        self.add_rows(View::one_row(values));
     }
 
-    /// Reads the bits of a matrix, without what lies between its rows.
+    /// Reads the bits of a matrix, without what lies between its rows. The result depends on whether anything does.
     pub fn add_rows(&mut self, rows: View) {
         dispatch!(Path::chosen(), add_rows(bytemuck::cast_mut(&mut self.0), rows));
     }
@@ -59,8 +49,12 @@ impl Checksum {
 fn add_rows<V: Vector>(lanes: &mut [[f32; LANES]; WIDTH / LANES], rows: View) {
     let [mut a, mut b, mut c, mut d] =
         [V::load(&lanes[0]), V::load(&lanes[1]), V::load(&lanes[2]), V::load(&lanes[3])];
-    for row in 0..rows.height() {
-        let (whole, rest) = rows.row(row).as_chunks::<WIDTH>();
+    let (count, len) = match rows.stride == rows.width() {
+        true => (1, rows.height() * rows.width()),
+        false => (rows.height(), rows.width()),
+    };
+    for row in 0..count {
+        let (whole, rest) = rows.values[row * rows.stride..][..len].as_chunks::<WIDTH>();
         for values in whole {
             a = a.rotate_bits().add_integers(V::read(values, 0));
             b = b.rotate_bits().add_integers(V::read(values, LANES));
@@ -70,16 +64,11 @@ fn add_rows<V: Vector>(lanes: &mut [[f32; LANES]; WIDTH / LANES], rows: View) {
         for_lanes!(rest.len(), |at| [a, b, c, d] =
             [b, c, d, a.rotate_bits().add_integers(V::read(rest, at))]);
     }
-    for (sum, lanes) in [a, b, c, d].into_iter().zip(lanes) {
-        sum.store(lanes);
-    }
-}
-
-#[inline(always)]
-fn add_lanes(lanes: &mut [u32; WIDTH], values: &[f32]) {
-    for (lane, value) in lanes.iter_mut().zip(values) {
-        *lane = lane.rotate_left(7).wrapping_add(value.to_bits());
-    }
+    // An iterator here is not always inlined, and a call would move the lanes to memory.
+    a.store(&mut lanes[0]);
+    b.store(&mut lanes[1]);
+    c.store(&mut lanes[2]);
+    d.store(&mut lanes[3]);
 }
 
 #[cfg(test)]

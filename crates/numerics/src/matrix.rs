@@ -95,6 +95,13 @@ impl<Values: Deref<Target = [f32]>> Strided<Values> {
         Self { height: 1, width: values.len(), stride: values.len(), values }
     }
 
+    /// So many rows, which begin `stride` apart.
+    #[inline(always)]
+    pub(crate) fn with_stride(values: Values, [height, width]: [usize; 2], stride: usize) -> Self {
+        assert!(height == 0 || (height - 1) * stride + width <= values.len());
+        Self { values, height, width, stride }
+    }
+
     /// The number of rows.
     #[inline(always)]
     pub fn height(&self) -> usize {

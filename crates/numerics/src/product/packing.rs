@@ -24,19 +24,17 @@ impl Place<'_> {
     pub fn checksum(&self) -> Checksum {
         let (Self { words, scales, shape }, mut checksum) = (self, Checksum::default());
         let is_integers = shape.rounding.is_to_integers();
-        if shape.word_step == 1 {
-            for block in 0..if is_integers { shape.depth.div_ceil(shape.block_depth()) } else { 1 } {
-                checksum.add(&words[block * shape.block_step..][..shape.outer * shape.outer_step]);
-            }
+        checksum.add_rows(if shape.word_step == 1 {
+            let blocks = if is_integers { shape.depth.div_ceil(shape.block_depth()) } else { 1 };
+            View::with_stride(words, [blocks, shape.outer * shape.outer_step], shape.block_step)
         } else {
             let panel_words = shape.words(shape.depth.next_multiple_of(shape.block_depth())) * PANEL;
-            for first in (0..shape.outer).step_by(PANEL) {
-                checksum.add(&words[shape.start_of(first)..][..panel_words]);
-            }
-        }
-        let spans = if is_integers { shape.depth.div_ceil(SPAN) } else { 0 };
-        for row in (0..shape.scale_of(spans, 0)).step_by(shape.scales_to_offsets) {
-            checksum.add(&scales[row..][..shape.outer.next_multiple_of(PANEL)]);
+            View::with_stride(words, [shape.outer.div_ceil(PANEL), panel_words], shape.panel_step)
+        });
+        if is_integers {
+            let rows = shape.scale_of(shape.depth.div_ceil(SPAN), 0) / shape.scales_to_offsets;
+            let size = [rows, shape.outer.next_multiple_of(PANEL)];
+            checksum.add_rows(View::with_stride(scales, size, shape.scales_to_offsets));
         }
         checksum
     }
