@@ -8,10 +8,12 @@
 use std::hint::black_box;
 use std::ops::Range;
 
-use crate::{Checksum, Matrix, Path, Vector, View, ViewMut, dispatch, for_lanes, tiles, with_room};
+use crate::{Checksum, LANES, Matrix, Path, Vector, View, ViewMut, dispatch, for_lanes, tiles, with_room};
 
 /// A matrix whose size depends on the model is changed in bands of about so many values. Each thread keeps a copy of a band.
 pub(crate) const BAND_VALUES: usize = 1 << 13;
+/// Values that are copied or compared in one turn of a loop.
+const GROUP: usize = 4 * LANES;
 
 /// The payload of the panic with which work ends if its values differ from their checksum, or from a second run's.
 #[derive(Clone, Copy, Debug)]
@@ -62,34 +64,45 @@ pub fn write_twice<const N: usize, Output: Eq>(
     twice(run).0
 }
 
-/// What the matrices of [`update_twice`] held before its first run.
+/// The copies on which [`update_twice`] makes its first run.
 #[derive(Default)]
-struct Before(Matrix);
+struct Copies(Matrix);
 
-/// [`twice`], for a kernel that changes `matrices` in place. They are put back between the runs, from a copy that no
-/// plan of memory counts, so they must be small.
+/// [`twice`], for a kernel that changes `matrices` in place. Its first run is on copies that no plan of memory counts, so they
+/// must be small. A copy of a view from [`Matrix::shaped`] is such a view too.
 pub fn update_twice<const N: usize, Output: Eq>(
     matrices: [ViewMut; N],
     mut kernel: impl FnMut([ViewMut; N]) -> Output,
 ) -> Output {
-    with_room(|Before(room)| {
-        let before = room.flat(matrices.iter().map(|it| it.height() * it.width()).sum());
-        let mut is_first = true;
-        write_twice(matrices, |mut matrices| {
-            let mut rest = &mut *before;
-            for matrix in matrices.iter_mut().filter(|it| it.width() > 0) {
-                let kept;
-                (kept, rest) = rest.split_at_mut(matrix.height() * matrix.width());
-                let kept = ViewMut::new(kept, matrix.width());
-                match is_first {
-                    true => copy(matrix.view(), kept),
-                    false => copy(kept.view(), matrix.view_mut()),
-                }
-            }
-            is_first = false;
-            kernel(matrices)
-        })
-    })
+    with_room(|Copies(room)| update_with_copies(matrices, &mut kernel, room))
+}
+
+fn update_with_copies<const N: usize, Output: Eq>(
+    mut matrices: [ViewMut; N],
+    kernel: &mut dyn FnMut([ViewMut; N]) -> Output,
+    room: &mut Matrix,
+) -> Output {
+    let stride_of = |matrix: &ViewMut| match matrix.stride < matrix.width() + 2 * LANES {
+        true => matrix.stride,
+        false => matrix.width().next_multiple_of(LANES),
+    };
+    let len_of = |matrix: &ViewMut| (matrix.height() * stride_of(matrix)).next_multiple_of(LANES);
+    let mut rest = room.flat(matrices.iter().map(len_of).sum());
+    let mut copies: [ViewMut; N] = std::array::from_fn(|at| {
+        let matrix = &matrices[at];
+        let values = rest.split_off_mut(..len_of(matrix)).expect("the room was made for them");
+        let mut copy = ViewMut::with_stride(values, [matrix.height(), matrix.width()], stride_of(matrix));
+        dispatch!(Path::chosen(), copy_rows(matrix.view(), copy.view_mut()));
+        copy
+    });
+    // As in `twice`.
+    let kernel = black_box(kernel);
+    let first = kernel(copies.each_mut().map(|it| it.view_mut()));
+    let second = kernel(matrices.each_mut().map(|it| it.view_mut()));
+    let is_same =
+        |at: usize| dispatch!(Path::chosen(), have_same_bits(copies[at].view(), matrices[at].view()));
+    expect_intact(first == second && (0..N).all(is_same));
+    second
 }
 
 /// [`update_twice`] for matrices of any size and one height, if the kernel takes each row by itself. It gets a few rows at a
@@ -99,24 +112,53 @@ pub fn update_rows_twice<const N: usize, Output: Eq>(
     mut kernel: impl FnMut(Range<usize>, [ViewMut; N]) -> Output,
 ) {
     let width: usize = matrices.iter().map(|it| it.width()).sum();
-    for rows in tiles(matrices[0].height(), BAND_VALUES.div_ceil(width.max(1))) {
-        update_twice(matrices.each_mut().map(|it| it.rows_mut(rows.clone())), |band| {
-            kernel(rows.clone(), band)
-        });
-    }
+    with_room(|Copies(room)| {
+        for rows in tiles(matrices[0].height(), BAND_VALUES.div_ceil(width.max(1))) {
+            let band = matrices.each_mut().map(|it| it.rows_mut(rows.clone()));
+            update_with_copies(band, &mut |band| kernel(rows.clone(), band), room);
+        }
+    });
 }
 
-fn copy(from: View, to: ViewMut) {
-    dispatch!(Path::chosen(), copy_rows(from, to));
+/// The number and the length of the runs in which two matrices of one shape lie.
+#[inline(always)]
+fn runs_of(a: View, b: View) -> (usize, usize) {
+    match a.stride == a.width() && b.stride == a.width() {
+        true => (1, a.height() * a.width()),
+        false => (a.height(), a.width()),
+    }
 }
 
 /// Most rows are too short for a call of `memcpy` each.
 #[inline(always)]
-fn copy_rows<V: Vector>(from: View, mut to: ViewMut) {
-    for row in 0..from.height() {
-        let (from, to) = (from.row(row), &mut to.row_mut(row)[..from.width()]);
+fn copy_rows<V: Vector>(from: View, to: ViewMut) {
+    let (count, len) = runs_of(from, to.view());
+    for run in 0..count {
+        let (from, to) = (&from.values[run * from.stride..][..len], &mut to.values[run * to.stride..][..len]);
+        let ((groups, from), (copies, to)) = (from.as_chunks::<GROUP>(), to.as_chunks_mut::<GROUP>());
+        for group in 0..groups.len() {
+            for_lanes!(GROUP, |at| V::read(&groups[group], at).opaque().write(&mut copies[group], at));
+        }
         for_lanes!(from.len(), |at| V::read(from, at).opaque().write(to, at));
     }
+}
+
+#[inline(always)]
+fn have_same_bits<V: Vector>(a: View, b: View) -> bool {
+    let ((count, len), zero) = (runs_of(a, b), V::splat(0.0));
+    let mut differences = zero;
+    for run in 0..count {
+        let (a, b) = (&a.values[run * a.stride..][..len], &b.values[run * b.stride..][..len]);
+        let ((groups, a), (others, b)) = (a.as_chunks::<GROUP>(), b.as_chunks::<GROUP>());
+        for group in 0..groups.len() {
+            let mut found = zero;
+            for_lanes!(GROUP, |at| found =
+                found.or_difference(V::read(&groups[group], at), V::read(&others[group], at)));
+            differences = differences.or_difference(found, zero);
+        }
+        for_lanes!(a.len(), |at| differences = differences.or_difference(V::read(a, at), V::read(b, at)));
+    }
+    differences.largest_bits() == 0
 }
 
 #[cfg(test)]
@@ -140,6 +182,22 @@ mod tests {
             }
         });
         assert_eq!(format!("{a:?} {b:?}"), "[2.0, NaN, 7.0, -0.0, inf, 7.0] [6.0]");
+    }
+
+    #[test]
+    fn one_wrong_bit_in_either_run_of_an_update_is_caught_with_any_gap_between_rows() {
+        for (width, stride) in [(5, 5), (64, 64), (70, 80), (70, 200)] {
+            for (wrong, wrong_run) in (0..3 * width).flat_map(|at| [(at, 1), (at, 2)]) {
+                let (mut values, mut runs) = (vec![1.5; 3 * stride], 0);
+                let kernel = |[mut rows]: [ViewMut; 1]| {
+                    runs += 1;
+                    let value = &mut rows.row_mut(wrong / width)[wrong % width];
+                    *value = f32::from_bits(value.to_bits() ^ u32::from(runs == wrong_run) << (wrong % 32));
+                };
+                let rows = ViewMut::with_stride(&mut values, [3, width], stride);
+                assert!(is_caught(|| update_twice([rows], kernel)), "{width} {stride} {wrong} {wrong_run}");
+            }
+        }
     }
 
     /// A bit that flips in a register which holds a constant changes one lane of all later vectors.
