@@ -21,7 +21,7 @@ pub struct WrongProduct;
 pub(super) struct Check {
     /// As integers, these lanes add up to what was computed less what was expected.
     excess: [f32; LANES],
-    /// These add up to what was computed, with each sum times its weight.
+    /// The same with each sum times its weight.
     weighted: [f32; LANES],
     /// The bits in which any two results that should be equal have differed.
     differences: [f32; LANES],
@@ -39,15 +39,13 @@ impl Check {
     /// one in a word, or two if `in_halves`.
     #[inline(always)]
     pub fn expect<V: Vector>(&mut self, rows_k: &[f32], columns_k: &[f32], in_halves: bool) {
-        let mut expected = V::splat(0.0);
-        for_lanes!(rows_k.len(), |at| {
-            let (rows, columns) = (V::read(rows_k, at), V::read(columns_k, at));
-            expected = match in_halves {
-                true => expected.add_word_products(rows, columns),
-                false => expected.add_integers(rows.multiply_integers(columns)),
-            };
-        });
-        V::load(&self.excess).add_integers(expected.negate_integers()).store(&mut self.excess);
+        subtract_products::<V>(&mut self.excess, rows_k, columns_k, in_halves);
+    }
+
+    /// The same with each row and column times its weight.
+    #[inline(always)]
+    pub fn expect_weighted<V: Vector>(&mut self, rows_k: &[f32], columns_k: &[f32]) {
+        subtract_products::<V>(&mut self.weighted, rows_k, columns_k, false);
     }
 
     #[inline(always)]
@@ -68,15 +66,33 @@ impl Check {
 
     /// A factor that `has_nan` may hold any integers, whose sums overflow. Its NaN gets the step refused anyway.
     #[inline(always)]
-    pub fn conclude(&self, expected_weighted: [f32; LANES], has_nan: impl FnOnce() -> bool) {
+    pub fn conclude(&self, has_nan: impl FnOnce() -> bool) {
         let total =
             |lanes: [f32; LANES]| lanes.iter().fold(0u32, |sum, lane| sum.wrapping_add(lane.to_bits()));
-        let excess = total(self.excess) | (total(self.weighted) ^ total(expected_weighted));
+        let excess = total(self.excess) | total(self.weighted);
         let errors = self.differences.iter().fold(excess, |bits, lane| bits | lane.to_bits());
         if errors != 0 && !has_nan() {
             std::panic::resume_unwind(Box::new(WrongProduct));
         }
     }
+}
+
+#[inline(always)]
+fn subtract_products<V: Vector>(
+    lanes: &mut [f32; LANES],
+    rows_k: &[f32],
+    columns_k: &[f32],
+    in_halves: bool,
+) {
+    let mut expected = V::splat(0.0);
+    for_lanes!(rows_k.len(), |at| {
+        let (rows, columns) = (V::read(rows_k, at), V::read(columns_k, at));
+        expected = match in_halves {
+            true => expected.add_word_products(rows, columns),
+            false => expected.add_integers(rows.multiply_integers(columns)),
+        };
+    });
+    V::load(lanes).add_integers(expected.negate_integers()).store(lanes);
 }
 
 impl<V: Vector> TileCheck<V> {

@@ -4,17 +4,20 @@
 //! panel's sums made again.
 //!
 //! A bit that flips in a packed factor changes the checksum by a multiple of the other factor's sum, which may be zero. So a
-//! product also adds up each panel again afterwards, and any one flipped bit changes those sums.
+//! product also adds up each panel again right after its last use, and any one flipped bit changes those sums. The same pass
+//! makes the [`weighted_sums`](super::weighted_sums).
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
-use super::bytes::{bias_of, flip_signs, halves};
+use std::mem::MaybeUninit;
 
+use super::bytes::{bias_of, flip_signs, halves};
 use super::kernel::{load, start_of};
 use super::multipliers::Multiplier;
-use super::{BLOCK_WORDS, HALF, SPAN, SPAN_WORDS};
+use super::weighted_sums::{PanelWeights, WeightedSums, Weights};
+use super::{BLOCK_WORDS, HALF, SPAN, SPAN_WORDS, WrongProduct};
 use crate::product::factors::{Factor, PANEL, Shape};
 use crate::product::packing::Place;
-use crate::{LANES, Vector};
+use crate::{LANES, Path, Vector, dispatch};
 
 /// For one span of a panel, the sums of the low halves of each word and those of the high halves, as `i32`. They are zero
 /// past the factor's depth. Those of bytes are `i16`, and take only the second row.
@@ -47,7 +50,7 @@ pub(super) fn write_panel_sums<V: Vector, const BYTES: bool>(
 ) {
     let (low, high) = scales[place_of(&shape, span, first, 0)..].split_at_mut(shape.scales_to_offsets);
     let factor = Factor { words, scales: &[], shape };
-    add_up::<V, BYTES>(&factor, span, first, [&mut low[..SPAN_WORDS], &mut high[..SPAN_WORDS]]);
+    add_up::<V, BYTES>(&factor, span, first, [&mut low[..SPAN_WORDS], &mut high[..SPAN_WORDS]], None);
 }
 
 /// The sums over the panel of a view that begins at `first`.
@@ -65,35 +68,81 @@ pub(super) fn sums_of<'a, M: Multiplier>(
     }
     let [low, high] = room;
     match M::BYTES {
-        true => add_up::<M::V, true>(factor, span, first, [low, high]),
-        false => add_up::<M::V, false>(factor, span, first, [low, high]),
+        true => add_up::<M::V, true>(factor, span, first, [low, high], None),
+        false => add_up::<M::V, false>(factor, span, first, [low, high], None),
     }
     [low, high]
 }
 
-/// Whether each panel that a view reaches still has the sums that it was packed with.
+/// Adds one span of the panel of a view that begins at `first` to `weighted`. It is not compiled again for each kernel.
+///
+/// # Panics
+///
+/// With [`WrongProduct`], unless the panel still has the sums that it was packed with.
+#[inline(never)]
+pub(super) fn audit(view: &Factor, span: usize, first: usize, weights: Weights, weighted: &mut WeightedSums) {
+    let is_intact = match view.shape.rounding.is_to_bytes() {
+        true => dispatch!(Path::chosen(), audit_bytes(view, span, first, weights, weighted)),
+        false => dispatch!(Path::chosen(), audit_words(view, span, first, weights, weighted)),
+    };
+    if !is_intact {
+        std::panic::resume_unwind(Box::new(WrongProduct));
+    }
+}
+
 #[inline(always)]
-pub(super) fn is_intact<V: Vector>(view: &Factor) -> bool {
-    let (shape, mut differences) = (Shape { outer: view.shape.summed_outer, ..view.shape }, V::splat(0.0));
-    let (factor, is_bytes) = (&Factor { shape, ..*view }, shape.rounding.is_to_bytes());
-    let mut sums: Sums = [[0.0; SPAN_WORDS]; 2];
-    for first in (0..view.shape.outer.min(shape.outer)).step_by(PANEL) {
-        for span in 0..shape.depth.div_ceil(SPAN) {
-            let [low, high] = &mut sums;
-            match is_bytes {
-                true => add_up::<V, true>(factor, span, first, [low, high]),
-                false => add_up::<V, false>(factor, span, first, [low, high]),
-            }
-            for half in usize::from(is_bytes)..2 {
-                let packed = &factor.scales[place_of(&shape, span, first, half)..][..SPAN_WORDS];
-                for at in (0..SPAN_WORDS).step_by(LANES) {
-                    differences = differences.or_difference(V::read(&sums[half], at), V::read(packed, at));
-                }
-            }
+fn audit_bytes<V: Vector>(
+    view: &Factor,
+    span: usize,
+    first: usize,
+    weights: Weights,
+    weighted: &mut WeightedSums,
+) -> bool {
+    audit_on::<V, true>(view, span, first, weights, weighted)
+}
+
+#[inline(always)]
+fn audit_words<V: Vector>(
+    view: &Factor,
+    span: usize,
+    first: usize,
+    weights: Weights,
+    weighted: &mut WeightedSums,
+) -> bool {
+    audit_on::<V, false>(view, span, first, weights, weighted)
+}
+
+#[inline(always)]
+fn audit_on<V: Vector, const BYTES: bool>(
+    view: &Factor,
+    span: usize,
+    first: usize,
+    weights: Weights,
+    weighted: &mut WeightedSums,
+) -> bool {
+    // The packed sums cover the whole panel, and what lies past the view's end has no weight.
+    let weights = weights.within_panel::<V>(first, view.shape.outer - first);
+    let shape = Shape { outer: view.shape.outer.max(view.shape.summed_outer), ..view.shape };
+    let (mut sums, mut differences): (Sums, _) = ([[0.0; SPAN_WORDS]; 2], V::splat(0.0));
+    let [low, high] = &mut sums;
+    add_up::<V, BYTES>(&Factor { shape, ..*view }, span, first, [low, high], Some((&weights, weighted)));
+    if shape.summed_outer <= first {
+        return true;
+    }
+    for half in usize::from(BYTES)..2 {
+        let packed = &view.scales[place_of(&shape, span, first, half)..][..SPAN_WORDS];
+        for at in 0..SPAN_WORDS / LANES {
+            differences =
+                differences.or_difference(V::read(&sums[half], at * LANES), V::read(packed, at * LANES));
         }
     }
     differences.largest_bits() == 0
 }
+
+/// For each word of a run, two plain sums, and then a weighted one for each of its values. The plain ones of bytes are those
+/// of the even bytes and of the odd ones. Bytes are added up unsigned, so that no half of a word borrows from the other.
+type Terms<V> = [V; TERMS];
+const TERMS: usize = 6;
 
 #[inline(always)]
 fn add_up<V: Vector, const BYTES: bool>(
@@ -101,119 +150,186 @@ fn add_up<V: Vector, const BYTES: bool>(
     span: usize,
     first: usize,
     [low, high]: [&mut [f32]; 2],
+    mut weighted: Option<(&PanelWeights, &mut WeightedSums)>,
 ) {
-    let (shape, start) = (&factor.shape, start_of(factor, span, first));
-    if BYTES {
-        return add_up_bytes::<V>(shape, &factor.words[start..], PANEL.min(shape.outer - first), high);
-    }
-    let (outer, words) = (PANEL.min(shape.outer - first), shape.words(shape.depth) - span * SPAN_WORDS);
-    for word in (0..SPAN_WORDS).step_by(HALF) {
-        let (zero, lanes) = (V::splat(0.0), words.saturating_sub(word));
+    let (shape, start, zero) = (&factor.shape, start_of(factor, span, first), V::splat(0.0));
+    let (outer, weights) = (PANEL.min(shape.outer - first), weighted.as_ref().map(|it| it.0));
+    let (runs, values) = if BYTES { (2, 4) } else { (4, 2) };
+    for run in 0..runs {
+        let word = run * HALF;
+        let lanes =
+            if BYTES { HALF } else { shape.words(shape.depth).saturating_sub(span * SPAN_WORDS + word) };
         let at = start + word / BLOCK_WORDS * shape.block_step + word % BLOCK_WORDS * shape.word_step;
-        let sums = match shape.word_step {
-            _ if lanes == 0 => [zero; 2],
-            1 => over_rows::<V>(&factor.words[at..], outer),
-            _ if outer == PANEL => over_columns::<V>(&factor.words[at..], PANEL),
-            _ => over_columns::<V>(&factor.words[at..], outer),
+        let (flips, bias) = if BYTES { flips_and_bias(shape, run) } else { (zero, 0) };
+        let terms = match shape.word_step {
+            _ if lanes == 0 => [zero; TERMS],
+            1 => over_rows::<V, BYTES>(&factor.words[at..], outer, flips, weights),
+            _ if outer == PANEL => over_columns::<V, BYTES>(&factor.words[at..], PANEL, flips, weights),
+            _ => over_columns::<V, BYTES>(&factor.words[at..], outer, flips, weights),
         };
-        sums[0].first_or(lanes, zero).write(low, word);
-        sums[1].first_or(lanes, zero).write(high, word);
-    }
-}
-
-/// For each run, the sums of the even bytes and then those of the odd ones. They are added up unsigned, so that no half
-/// of a word borrows from the other.
-#[inline(always)]
-fn add_up_bytes<V: Vector>(shape: &Shape, words: &[f32], outer: usize, sums: &mut [f32]) {
-    let zero = V::splat(0.0);
-    for run in 0..2 {
-        let (flips, bias) = flips_and_bias(shape, run);
-        let (words, mut totals) = (&words[run * HALF * shape.word_step..], [zero; 2]);
-        if shape.word_step == 1 {
-            let words = words[..(outer - 1) * BLOCK_WORDS + HALF].as_ptr();
-            for row in 0..outer {
-                // SAFETY: `words` was just cut after the last row's run.
-                totals =
-                    add_bytes(totals, zero.or_difference(unsafe { load(words, row * BLOCK_WORDS) }, flips));
-            }
-        } else if outer == PANEL {
-            totals = bytes_over_columns(words, PANEL, flips);
+        if BYTES {
+            let excess = bias * outer as i16;
+            terms[0].add_words(halves(-excess, -excess)).write(high, 2 * word);
+            terms[1].add_words(halves(-excess, -excess)).write(high, 2 * word + HALF);
         } else {
-            totals = bytes_over_columns(words, outer, flips);
+            terms[0].first_or(lanes, zero).write(low, word);
+            terms[1].first_or(lanes, zero).write(high, word);
         }
-        let excess = bias * outer as i16;
-        for odd in 0..2 {
-            totals[odd].add_words(halves(-excess, -excess)).write(sums, (2 * run + odd) * HALF);
+        if let Some((weights, sums)) = &mut weighted {
+            let unbias = V::splat(f32::from_bits((-i32::from(bias) * weights.total) as u32));
+            for value in 0..values {
+                let (at, term) = ((run * values + value) * LANES, terms[2 + value].add_integers(unbias));
+                V::read(*sums, at).add_integers(term.first_or(lanes, zero)).write(*sums, at);
+            }
         }
     }
 }
 
 /// With these bits flipped, the bytes of a run are unsigned, and too large by the bias.
 #[inline(always)]
-pub(super) fn flips_and_bias<V: Vector>(shape: &Shape, run: usize) -> (V, i16) {
+fn flips_and_bias<V: Vector>(shape: &Shape, run: usize) -> (V, i16) {
     match run == usize::from(shape.is_left) {
         true => (flip_signs(V::splat(0.0)), 128),
         false => (V::splat(0.0), bias_of(shape)),
     }
 }
 
+/// Adds two vectors of words, each with its weights for the low and the high halves.
 #[inline(always)]
-fn add_bytes<V: Vector>([even, odd]: [V; 2], bytes: V) -> [V; 2] {
-    [even.add_words(bytes.byte_products(halves(1, 1))), odd.add_words(bytes.byte_products(halves(256, 256)))]
-}
-
-#[inline(always)]
-fn bytes_over_columns<V: Vector>(words: &[f32], columns: usize, flips: V) -> [V; 2] {
-    let (words, zero) = (&words[..HALF * PANEL], V::splat(0.0));
-    let [mut even, mut odd] = [[zero; HALF]; 2];
-    for word in 0..HALF {
-        let mut totals = [zero; 2];
-        for at in (0..PANEL).step_by(LANES) {
-            let bytes = zero.or_difference(V::read(words, word * PANEL + at), flips);
-            totals = add_bytes(totals, bytes.first_or(columns.saturating_sub(at), zero));
-        }
-        [even[word], odd[word]] = totals;
+fn add_two<V: Vector, const BYTES: bool>(terms: &mut Terms<V>, words: [V; 2], weights: Option<[[V; 2]; 2]>) {
+    if !BYTES {
+        // The sum of two integers is still an `i16`.
+        let both = words[0].add_words(words[1]);
+        terms[0] = terms[0].add_word_products(both, halves(1, 0));
+        terms[1] = terms[1].add_word_products(both, halves(0, 1));
     }
-    [V::sums::<true>(&even), V::sums::<true>(&odd)]
-}
-
-/// Adds the halves of two vectors of words to `sums`. The sum of two integers is still an `i16`.
-#[inline(always)]
-fn add_two<V: Vector>(sums: [V; 2], a: V, b: V) -> [V; 2] {
-    let (words, low, high) = (a.add_words(b), V::splat(f32::from_bits(1)), V::splat(f32::from_bits(1 << 16)));
-    [sums[0].add_word_products(words, low), sums[1].add_word_products(words, high)]
+    for line in 0..2 {
+        for odd in 0..if BYTES { 2 } else { 1 } {
+            let mut values = words[line];
+            if BYTES {
+                values = values.byte_products(halves(1 << (8 * odd), 1 << (8 * odd)));
+                terms[odd] = terms[odd].add_words(values);
+            }
+            if let Some(weights) = weights {
+                terms[2 + 2 * odd] = terms[2 + 2 * odd].add_word_products(values, weights[line][0]);
+                terms[3 + 2 * odd] = terms[3 + 2 * odd].add_word_products(values, weights[line][1]);
+            }
+        }
+    }
 }
 
 /// One run of a factor whose rows lie one after another.
 #[inline(always)]
-fn over_rows<V: Vector>(words: &[f32], rows: usize) -> [V; 2] {
+fn over_rows<V: Vector, const BYTES: bool>(
+    words: &[f32],
+    rows: usize,
+    flips: V,
+    weights: Option<&PanelWeights>,
+) -> Terms<V> {
     let (words, zero) = (words[..(rows - 1) * BLOCK_WORDS + HALF].as_ptr(), V::splat(0.0));
-    let mut sums = [zero; 2];
+    let mut terms = [zero; TERMS];
     // SAFETY: `words` was just cut after the last row's run.
     unsafe {
         for pair in 0..rows / 2 {
-            let at = 2 * pair * BLOCK_WORDS;
-            sums = add_two(sums, load(words, at), load(words, at + BLOCK_WORDS));
+            let (first, second) =
+                (load(words, 2 * pair * BLOCK_WORDS), load(words, (2 * pair + 1) * BLOCK_WORDS));
+            let lines = [zero.or_difference(first, flips), zero.or_difference(second, flips)];
+            add_two::<V, BYTES>(&mut terms, lines, PanelWeights::of_two_rows(weights, pair));
         }
         if rows % 2 == 1 {
-            sums = add_two(sums, load(words, (rows - 1) * BLOCK_WORDS), zero);
+            let lines = [zero.or_difference(load(words, (rows - 1) * BLOCK_WORDS), flips), zero];
+            add_two::<V, BYTES>(&mut terms, lines, PanelWeights::of_two_rows(weights, rows / 2));
         }
     }
-    sums
+    terms
 }
 
 /// One run of a factor whose columns lie side by side.
 #[inline(always)]
-fn over_columns<V: Vector>(words: &[f32], columns: usize) -> [V; 2] {
+fn over_columns<V: Vector, const BYTES: bool>(
+    words: &[f32],
+    columns: usize,
+    flips: V,
+    weights: Option<&PanelWeights>,
+) -> Terms<V> {
     let (words, zero) = (&words[..HALF * PANEL], V::splat(0.0));
-    let [mut low, mut high] = [[zero; HALF]; 2];
+    let count = if weights.is_none() {
+        2
+    } else if BYTES {
+        TERMS
+    } else {
+        4
+    };
+    let weights = [PanelWeights::of_two_lines(weights, 0), PanelWeights::of_two_lines(weights, 1)];
+    // Unless it is hidden, the compiler copies the whole array to set each vector.
+    let mut by_word = [[MaybeUninit::<V>::uninit(); HALF]; TERMS];
+    let by_word = std::hint::black_box(&mut by_word);
     for word in 0..HALF {
-        let mut lines = [zero; PANEL / LANES];
-        for j in 0..lines.len() {
-            lines[j] =
-                V::read(words, word * PANEL + j * LANES).first_or(columns.saturating_sub(j * LANES), zero);
+        let mut terms = [zero; TERMS];
+        for pair in 0..2 {
+            let mut lines = [zero; 2];
+            for line in 0..2 {
+                let at = (2 * pair + line) * LANES;
+                let words = zero.or_difference(V::read(words, word * PANEL + at), flips);
+                lines[line] = words.first_or(columns.saturating_sub(at), zero);
+            }
+            add_two::<V, BYTES>(&mut terms, lines, weights[pair]);
         }
-        [low[word], high[word]] = add_two(add_two([zero; 2], lines[0], lines[1]), lines[2], lines[3]);
+        for term in 0..count {
+            by_word[term][word].write(terms[term]);
+        }
     }
-    [V::sums::<true>(&low), V::sums::<true>(&high)]
+    let mut terms = [zero; TERMS];
+    for term in 0..count {
+        // SAFETY: the loop above has written all words of so many terms.
+        terms[term] = V::sums::<true>(unsafe { &*by_word[term].as_ptr().cast() });
+    }
+    terms
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Left, Products, Random, Right, Rounding, View};
+
+    #[test]
+    fn every_path_finds_the_same_weighted_sums_and_every_flipped_word() {
+        let values = Vec::from_iter((0..SPAN as u64 * 51).map(|at| Random::new(1, "values").normal(at)));
+        for rounding in [Rounding::Int16, Rounding::Int8, Rounding::Int7] {
+            let (products, (mut left, mut right)) =
+                (Products { path: Path::PORTABLE, rounding }, <(Left, Right)>::default());
+            let factors = [
+                left.pack(products, View::new(&values, SPAN)).0,
+                right.pack(products, View::new(&values, 51)).0,
+            ];
+            let audited = |path, view: &Factor| {
+                let ([weights, _], mut sums) = (Weights::of_rows_and_columns(0), [0.0; SPAN]);
+                let is_intact = match rounding.is_to_bytes() {
+                    true => dispatch!(path, audit_bytes(view, 0, 0, weights, &mut sums)),
+                    false => dispatch!(path, audit_words(view, 0, 0, weights, &mut sums)),
+                };
+                is_intact.then(|| sums.map(f32::to_bits))
+            };
+            for (path, factor) in Path::available().into_iter().flat_map(|path| factors.map(|it| (path, it)))
+            {
+                let (shape, view) = (factor.shape, factor.outer(0..40));
+                assert!(
+                    audited(path, &view).is_some() && audited(path, &view) == audited(Path::PORTABLE, &view)
+                );
+                for (outer, word) in
+                    (0..51).flat_map(|outer| (0..shape.words(SPAN)).map(move |word| (outer, word)))
+                {
+                    let at = shape.start_of(outer)
+                        + word / BLOCK_WORDS * shape.block_step
+                        + word % BLOCK_WORDS * shape.word_step;
+                    let mut words = view.words.to_vec();
+                    words[at] = f32::from_bits(words[at].to_bits() ^ 1 << ((outer + word) % 32));
+                    assert!(
+                        audited(path, &Factor { words: &words, ..view }).is_none(),
+                        "{path} {outer} {word}"
+                    );
+                }
+            }
+        }
+    }
 }

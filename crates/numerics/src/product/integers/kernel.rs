@@ -6,9 +6,9 @@
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
 use super::check::{Check, TileCheck};
-use super::factor_sums::{Sums, sums_of};
+use super::factor_sums::{Sums, audit, sums_of};
 use super::multipliers::Multiplier;
-use super::weighted_sums::{self, Weights};
+use super::weighted_sums::Weights;
 use super::{BLOCK, BLOCK_WORDS, HALF, PLAIN_OFFSETS, SPAN, SPAN_WORDS, blocks_and_rest};
 use crate::prefetch::prefetch_line;
 use crate::product::factors::{Factor, PANEL};
@@ -27,6 +27,7 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
     let check = std::hint::black_box(&mut check);
     let [mut left_room, mut right_room]: [Sums; 2] = [[[0.0; SPAN_WORDS]; 2]; 2];
     for spans in tiles(a.depth.div_ceil(SPAN), if M::BYTES { 2 * CACHED_SPANS } else { CACHED_SPANS }) {
+        let mut weighted = [[[0.0; SPAN]; 2]; 2 * CACHED_SPANS];
         for band in tiles(a.outer, CACHED_ROWS) {
             for columns in tiles(b.outer, PANEL) {
                 for row in band.clone().step_by(PANEL) {
@@ -75,12 +76,23 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
                         for half in usize::from(M::BYTES)..2 {
                             check.expect::<M::V>(left_sums[half], right_sums[half], M::BYTES);
                         }
+                        // After their last use, the words are still in the first-level cache.
+                        let [over_rows, over_columns] = &mut weighted[span - spans.start];
+                        if columns.end == b.outer {
+                            audit(&left, span, row, of_rows, over_rows);
+                        }
+                        if rows.end == a.outer {
+                            audit(&right, span, columns.start, of_columns, over_columns);
+                        }
                     }
                 }
             }
         }
+        for [over_rows, over_columns] in &weighted[..spans.len()] {
+            check.expect_weighted::<M::V>(over_rows, over_columns);
+        }
     }
-    check.conclude(weighted_sums::expected(&left, &right), || has_nan(&left) || has_nan(&right));
+    check.conclude(|| has_nan(&left) || has_nan(&right));
 }
 
 /// The scales and offsets of one span of a panel. They may lie past the factor's end.

@@ -94,9 +94,6 @@ pub(super) fn multiply(path: Path, left: Factor, right: Factor, mut out: ViewMut
     assert!(!left.shape.rounding.is_to_bytes() || left.shape.is_left && !right.shape.is_left);
     for (left, right) in of(left).zip(of(right)) {
         multipliers::multiply(path, left, right, out.view_mut(), resume);
-        if ![left, right].iter().all(|factor| dispatch!(path, factor_sums::is_intact(factor))) {
-            std::panic::resume_unwind(Box::new(WrongProduct));
-        }
         resume = true;
     }
 }
