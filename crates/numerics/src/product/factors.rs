@@ -36,7 +36,8 @@ pub(super) struct Shape {
     /// Each span has rows of this length: scales, offsets, and two of the sums over each panel. Bytes have two of
     /// offsets and one of sums.
     pub scales_to_offsets: usize,
-    /// The outer size that those sums were made for, from the first index of this view. 0 if that is within a panel.
+    /// The outer size that those sums were made for, from the first index of this view. 0 if that is within a panel,
+    /// or if packing is to leave the sums as they are.
     pub summed_outer: usize,
 }
 
@@ -161,7 +162,7 @@ impl Left {
     pub fn pack(&mut self, products: Products, matrix: View) -> LeftView<'_> {
         let mut place = self.reshape(products, matrix);
         twice(|| {
-            packing::left(products, matrix, place.by_ref());
+            packing::left(products, matrix, place.for_a_run());
             place.checksum()
         });
         self.all()
@@ -179,7 +180,7 @@ impl Left {
         let mut right = right.place(products, [first, 0], [matrix.height(), matrix.width()]);
         let mut left = self.reshape(products, matrix);
         twice(|| {
-            packing::both(products, matrix, left.by_ref(), right.by_ref());
+            packing::both(products, matrix, left.for_a_run(), right.for_a_run());
             [left.checksum(), right.checksum()]
         });
         self.all()
@@ -250,7 +251,7 @@ impl Right {
         self.reshape(products, matrix.width(), matrix.height());
         let mut place = self.place(products, [0, 0], [matrix.width(), matrix.height()]);
         twice(|| {
-            packing::transposed(products, matrix, place.by_ref());
+            packing::transposed(products, matrix, place.for_a_run());
             place.checksum()
         });
     }
@@ -294,7 +295,7 @@ impl Right {
     pub fn pack_rows(&mut self, products: Products, first: usize, rows: View) {
         let mut place = self.place(products, [first, 0], [rows.height(), rows.width()]);
         twice(|| {
-            packing::right(products, rows, place.by_ref());
+            packing::right(products, rows, place.for_a_run());
             place.checksum()
         });
     }

@@ -15,9 +15,11 @@ pub(super) struct Place<'a> {
 }
 
 impl Place<'_> {
-    /// The same place, borrowed for a shorter time.
-    pub fn by_ref(&mut self) -> Place<'_> {
-        Place { words: self.words, scales: self.scales, shape: self.shape }
+    /// For one run of packing. Only the first adds up the panels, since every product does that again and compares.
+    pub fn for_a_run(&mut self) -> Place<'_> {
+        let shape = self.shape;
+        self.shape.summed_outer = 0;
+        Place { words: self.words, scales: self.scales, shape }
     }
 
     /// Of all that packing writes here, and of some padding that it leaves as it is.

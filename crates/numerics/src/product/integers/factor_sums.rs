@@ -48,6 +48,9 @@ pub(super) fn write_panel_sums<V: Vector, const BYTES: bool>(
     span: usize,
     first: usize,
 ) {
+    if shape.summed_outer == 0 {
+        return;
+    }
     let (low, high) = scales[place_of(&shape, span, first, 0)..].split_at_mut(shape.scales_to_offsets);
     let factor = Factor { words, scales: &[], shape };
     add_up::<V, BYTES>(&factor, span, first, [&mut low[..SPAN_WORDS], &mut high[..SPAN_WORDS]], None);
