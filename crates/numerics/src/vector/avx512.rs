@@ -25,6 +25,18 @@ impl Avx512 {
         unsafe { Self(_mm512_castsi512_ps(bits)) }
     }
 
+    /// The halves of words are numbered through `self` and then `other`.
+    #[inline(always)]
+    fn pick_halves(self, other: Self, numbers: &[i16; 2 * LANES]) -> Self {
+        unsafe {
+            Self::of_bits(_mm512_permutex2var_epi16(
+                self.bits(),
+                _mm512_loadu_epi16(numbers.as_ptr()),
+                other.bits(),
+            ))
+        }
+    }
+
     #[inline(always)]
     fn halves(self) -> Avx2 {
         unsafe { Avx2(_mm512_castps512_ps256(self.0), _mm512_extractf32x8_ps::<1>(self.0)) }
@@ -175,13 +187,15 @@ impl Vector for Avx512 {
 
     #[inline(always)]
     fn words_across(self, high: Self) -> Self {
-        unsafe {
-            Self::of_bits(_mm512_mask_blend_epi16(
-                0xaaaa_aaaa,
-                self.bits(),
-                _mm512_slli_epi32::<16>(high.bits()),
-            ))
-        }
+        const LOW_HALVES: [i16; 2 * LANES] = {
+            let (mut halves, mut half) = ([0; 2 * LANES], 0);
+            while half < halves.len() {
+                halves[half] = (half / 2 * 2 + half % 2 * 2 * LANES) as i16;
+                half += 1;
+            }
+            halves
+        };
+        self.pick_halves(high, &LOW_HALVES)
     }
 
     #[inline(always)]
@@ -195,13 +209,7 @@ impl Vector for Avx512 {
             }
             halves
         };
-        unsafe {
-            Self::of_bits(_mm512_permutex2var_epi16(
-                self.bits(),
-                _mm512_loadu_epi16(LOW_HALVES.as_ptr()),
-                next.bits(),
-            ))
-        }
+        self.pick_halves(next, &LOW_HALVES)
     }
 
     #[inline(always)]
