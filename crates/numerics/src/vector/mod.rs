@@ -40,6 +40,29 @@ macro_rules! for_lanes {
     }};
 }
 
+/// `for_groups!(V, count, |at, N| body)` runs `body` for the vectors `at..at + N` of so many, where the constant `N` is
+/// as large as the registers allow.
+#[macro_export]
+macro_rules! for_groups {
+    ($vector:ty, $count:expr, |$at:ident, $size:ident| $body:expr) => {{
+        let (count, mut $at): (usize, usize) = ($count, 0);
+        while <$vector>::MANY_REGISTERS && $at + 4 <= count {
+            const $size: usize = 4;
+            $body;
+            $at += $size;
+        }
+        while $at + 2 <= count {
+            const $size: usize = 2;
+            $body;
+            $at += $size;
+        }
+        if $at < count {
+            const $size: usize = 1;
+            $body;
+        }
+    }};
+}
+
 /// Sixteen `f32` lanes.
 pub trait Vector:
     Copy + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + Div<Output = Self>
@@ -155,6 +178,16 @@ pub trait Vector:
         }
     }
 
+    /// Reads `N` whole lines from `at` on.
+    #[inline(always)]
+    fn load_each<const N: usize>(lines: &[[f32; LANES]], at: usize) -> [Self; N] {
+        let (mut vectors, lines) = ([Self::splat(0.0); N], &lines[at..at + N]);
+        for i in 0..N {
+            vectors[i] = Self::load(&lines[i]);
+        }
+        vectors
+    }
+
     /// Writes `row[at..]`, as far as it goes.
     #[inline(always)]
     fn write(self, row: &mut [f32], at: usize) {
@@ -169,15 +202,13 @@ pub trait Vector:
     /// time that they cost, out of softmax and sigmoid.
     #[inline(always)]
     fn exp2(self) -> Self {
-        let (fraction, whole) = exp2_factors(self);
-        fraction * whole
+        exp2_each([self])[0]
     }
 
     /// `1 / (1 + e^-self)`.
     #[inline(always)]
     fn sigmoid(self) -> Self {
-        let (fraction, whole) = exp2_factors(self * Self::splat(-std::f32::consts::LOG2_E));
-        Self::splat(1.0) / fraction.mul_add(whole, Self::splat(1.0))
+        sigmoid_each([self])[0]
     }
 }
 
@@ -192,22 +223,57 @@ fn fold<V: Vector, const INTEGERS: bool, const HALF: usize>(rows: &[V]) -> [V; H
     folded
 }
 
-/// 2 to the fractional and to the whole part of `power`.
+/// [`Vector::exp2`] of several vectors, step by step for all of them. One alone is a chain of fifty cycles, and the
+/// processor looks too few instructions ahead to fill those with the next ones.
 #[inline(always)]
-fn exp2_factors<V: Vector>(power: V) -> (V, V) {
+pub fn exp2_each<V: Vector, const N: usize>(powers: [V; N]) -> [V; N] {
+    let (mut fractions, wholes) = exp2_factors(powers);
+    for i in 0..N {
+        fractions[i] = fractions[i] * wholes[i];
+    }
+    fractions
+}
+
+/// [`Vector::sigmoid`] likewise.
+#[inline(always)]
+#[allow(clippy::needless_range_loop)]
+pub fn sigmoid_each<V: Vector, const N: usize>(mut values: [V; N]) -> [V; N] {
+    for i in 0..N {
+        values[i] = values[i] * V::splat(-std::f32::consts::LOG2_E);
+    }
+    let (fractions, wholes) = exp2_factors(values);
+    for i in 0..N {
+        values[i] = V::splat(1.0) / fractions[i].mul_add(wholes[i], V::splat(1.0));
+    }
+    values
+}
+
+/// 2 to the fractional and to the whole parts of `powers`.
+#[inline(always)]
+#[allow(clippy::needless_range_loop)]
+fn exp2_factors<V: Vector, const N: usize>(mut powers: [V; N]) -> ([V; N], [V; N]) {
     /// Adding it rounds to an integer, and leaves that plus the exponent's bias in the low bits.
     const SHIFTER: f32 = 12_582_912.0 + 127.0;
     /// Minimax for 2^x on [-1/2, 1/2], highest degree first.
     #[allow(clippy::approx_constant)]
     const POLYNOMIAL: [f32; 6] = [1.326_472_7e-3, 9.671_513e-3, 5.550_733_6e-2, 0.240_222_42, 0.693_147, 1.0];
-    let power = V::splat(64.0).min(V::splat(-64.0).max(power));
-    let shifted = power + V::splat(SHIFTER);
-    let rest = power - (shifted - V::splat(SHIFTER));
-    let mut fraction = V::splat(POLYNOMIAL[0]);
-    for coefficient in &POLYNOMIAL[1..] {
-        fraction = fraction.mul_add(rest, V::splat(*coefficient));
+    let (mut fractions, mut wholes) = ([V::splat(POLYNOMIAL[0]); N], powers);
+    for i in 0..N {
+        powers[i] = V::splat(64.0).min(V::splat(-64.0).max(powers[i]));
     }
-    (fraction, shifted.low_bits_as_exponent())
+    for i in 0..N {
+        wholes[i] = powers[i] + V::splat(SHIFTER);
+    }
+    for i in 0..N {
+        powers[i] = powers[i] - (wholes[i] - V::splat(SHIFTER));
+        wholes[i] = wholes[i].low_bits_as_exponent();
+    }
+    for degree in 1..POLYNOMIAL.len() {
+        for i in 0..N {
+            fractions[i] = fractions[i].mul_add(powers[i], V::splat(POLYNOMIAL[degree]));
+        }
+    }
+    (fractions, wholes)
 }
 
 #[inline(always)]

@@ -303,11 +303,14 @@ fn targets_among(targets: &[u32], words: &Range<usize>) -> impl Iterator<Item = 
 }
 
 #[inline(always)]
-fn exponentiate<V: Vector>(mut logits: ViewMut, largest: &mut [f32], totals: &mut [f32]) {
+fn exponentiate<V: Vector>(logits: ViewMut, largest: &mut [f32], totals: &mut [f32]) {
     let words = logits.width();
-    for (row, (largest, total)) in largest.iter_mut().zip(totals).enumerate() {
-        (*largest, *total) = softmax::exponentiate::<V>(logits.row_lines_mut(row), words, LOG2_E);
-    }
+    softmax::exponentiate_rows::<V>(
+        logits,
+        |_| words,
+        LOG2_E,
+        |row, results| (largest[row], totals[row]) = results,
+    );
 }
 
 /// Finds each token's largest logit and its sum of exponentials relative to that, and turns each block's largest
