@@ -31,6 +31,7 @@ pub enum RowPrecision {
 
 impl RowPrecision {
     /// The size of an encoded row of so many values.
+    #[inline]
     pub fn bytes(self, values: usize) -> usize {
         match self {
             Self::Int8 => values + values.div_ceil(RUN) * SCALE_BYTES,
@@ -40,31 +41,39 @@ impl RowPrecision {
     }
 
     /// Writes a row to `bytes`, which needs no alignment.
-    #[inline]
     pub fn encode(self, values: &[f32], bytes: &mut [u8]) {
+        dispatch!(Path::chosen(), Self::encode_with(self, values, bytes));
+    }
+
+    /// The inverse of [`Self::encode`].
+    pub fn decode(self, bytes: &[u8], values: &mut [f32]) {
+        dispatch!(Path::chosen(), Self::decode_with(self, bytes, values));
+    }
+
+    #[inline(always)]
+    pub(crate) fn encode_with<V: Vector>(self, values: &[f32], bytes: &mut [u8]) {
         match self {
-            Self::Int8 => dispatch!(Path::chosen(), encode_int8(values, bytes)),
+            Self::Int8 => encode_int8::<V>(values, bytes),
             Self::Bf16 => Precision::Bf16.encode(values, bytes),
             Self::F32 => Precision::F32.encode(values, bytes),
         }
     }
 
-    /// The inverse of [`Self::encode`].
-    #[inline]
-    pub fn decode(self, bytes: &[u8], values: &mut [f32]) {
+    #[inline(always)]
+    pub(crate) fn decode_with<V: Vector>(self, bytes: &[u8], values: &mut [f32]) {
         match self {
-            Self::Int8 => dispatch!(Path::chosen(), decode_int8(bytes, None, values)),
+            Self::Int8 => decode_int8::<V>(bytes, None, values),
             Self::Bf16 => Precision::Bf16.decode(bytes, values),
             Self::F32 => Precision::F32.decode(bytes, values),
         }
     }
 
     /// Adds `factor` times an encoded row to `sums`.
-    #[inline]
-    pub fn add_scaled(self, bytes: &[u8], factor: f32, sums: &mut [f32]) {
+    #[inline(always)]
+    pub(crate) fn add_scaled<V: Vector>(self, bytes: &[u8], factor: f32, sums: &mut [f32]) {
         assert_eq!(bytes.len(), self.bytes(sums.len()));
         match self {
-            Self::Int8 => dispatch!(Path::chosen(), decode_int8(bytes, Some(factor), sums)),
+            Self::Int8 => decode_int8::<V>(bytes, Some(factor), sums),
             Self::Bf16 => add_values(bytes, factor, sums, crate::precision::from_bf16),
             Self::F32 => add_values(bytes, factor, sums, f32::from_le_bytes),
         }
@@ -73,14 +82,9 @@ impl RowPrecision {
 
 #[inline(always)]
 fn add_values<const N: usize>(bytes: &[u8], factor: f32, sums: &mut [f32], decode: impl Fn([u8; N]) -> f32) {
-    Path::chosen().run(
-        #[inline(always)]
-        || {
-            for (sum, &value) in sums.iter_mut().zip(bytes.as_chunks().0) {
-                *sum = decode(value).mul_add(factor, *sum);
-            }
-        },
-    );
+    for (sum, &value) in sums.iter_mut().zip(bytes.as_chunks().0) {
+        *sum = decode(value).mul_add(factor, *sum);
+    }
 }
 
 /// A last, short run goes through a copy that is padded with zeros.
@@ -88,8 +92,8 @@ fn add_values<const N: usize>(bytes: &[u8], factor: f32, sums: &mut [f32], decod
 fn encode_int8<V: Vector>(values: &[f32], bytes: &mut [u8]) {
     assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
     let ((runs, rest), (encoded, encoded_rest)) = (values.as_chunks::<RUN>(), bytes.as_chunks_mut());
-    for (run, encoded) in runs.iter().zip(encoded) {
-        encode_run::<V>(run, encoded);
+    for run in 0..runs.len() {
+        encode_run::<V>(&runs[run], &mut encoded[run]);
     }
     if !rest.is_empty() {
         let mut padded = [0; RUN_BYTES];
@@ -103,8 +107,8 @@ fn encode_int8<V: Vector>(values: &[f32], bytes: &mut [u8]) {
 fn decode_int8<V: Vector>(bytes: &[u8], factor: Option<f32>, values: &mut [f32]) {
     assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
     let ((runs, rest), (encoded, encoded_rest)) = (values.as_chunks_mut::<RUN>(), bytes.as_chunks());
-    for (run, encoded) in runs.iter_mut().zip(encoded) {
-        decode_run::<V>(encoded, factor, run);
+    for run in 0..runs.len() {
+        decode_run::<V>(&encoded[run], factor, &mut runs[run]);
     }
     if !rest.is_empty() {
         let mut padded = [0; RUN_BYTES];

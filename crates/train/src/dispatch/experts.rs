@@ -455,12 +455,19 @@ impl Work {
         let row_bytes = self.format.bytes();
         let bytes = |row: &Row| &message(row.holder as usize)[row.index as usize * row_bytes..][..row_bytes];
         values_rd.resize(rows.len() * self.format.hidden, 0.0);
-        let decoded = write_twice([ViewMut::new(values_rd, self.format.hidden)], |[mut values_rd]| {
-            rows.iter().enumerate().try_for_each(|(at, row)| {
-                prefetch(rows.get(at + ROWS_AHEAD).map_or(&[], bytes));
-                self.format.decode(row.token, bytes(row), values_rd.row_mut(at)).map_err(|_| row.holder)
-            })
-        });
+        let (hidden, count) = (self.format.hidden, self.format.rows_in_a_band());
+        let decoded =
+            values_rd.chunks_mut(count * hidden).zip((0..).step_by(count)).try_for_each(|(band, first)| {
+                write_twice([ViewMut::new(band, hidden)], |[mut band]| {
+                    (first..first + band.height()).try_for_each(|at| {
+                        prefetch(rows.get(at + ROWS_AHEAD).map_or(&[], bytes));
+                        let row = &rows[at];
+                        self.format
+                            .decode(row.token, bytes(row), band.row_mut(at - first))
+                            .map_err(|_| row.holder)
+                    })
+                })
+            });
         decoded.map_err(|holder| TaskError::Garbled { from: self.inbound[holder as usize].rank })
     }
 
