@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use trimtab_numerics::{Path, View, add_rounded, checksum_of_sums};
+use trimtab_numerics::{Path, View, add_rounded, checksum_of_sums, prefetch_during_products};
 
 /// Consecutive parameters of a chunk that share a scale. A chunk's last block may be short.
 pub const SCALE_BLOCK: usize = trimtab_numerics::SCALE_BLOCK;
@@ -154,6 +154,19 @@ impl<'a> UnitGradient<'a> {
     pub fn note_trained(&mut self, vector: usize, chunk: usize, tensor: u16) {
         if let Some(chunk) = self.vectors.get(vector).and_then(|it| it.chunks.get(chunk)) {
             chunk.gradient.lock().trained.insert(tensor);
+        }
+    }
+
+    /// Has the product that computes a tile fetch the sums and scales that [`Self::add`] will need, as far as one chunk has them.
+    pub fn prefetch(&self, vector: usize, offset: usize, stride: usize, [height, width]: [usize; 2]) {
+        let Some(GradientSums { chunks }) = self.vectors.get(vector) else { return };
+        let chunk = &chunks[chunks.partition_point(|chunk| chunk.start <= offset) - 1];
+        if let Some(gradient) = chunk.gradient.try_lock() {
+            let starts = (0..height).map(|row| offset - chunk.start + row * stride);
+            prefetch_during_products(starts.map_while(|start| gradient.sums.get(start..start + width)));
+            let (first, last) =
+                (offset - chunk.start, offset - chunk.start + height.saturating_sub(1) * stride);
+            prefetch_during_products(chunk.factors.get(first / SCALE_BLOCK..(last + width) / SCALE_BLOCK));
         }
     }
 

@@ -1,15 +1,25 @@
-//! A hint for loops whose next addresses the processor cannot guess.
+//! Hints for loops whose next addresses the processor cannot guess, or that do too little to hide the wait for them.
+//!
+//! Invariant: a hint changes nothing but speed. No address is ever read, so it may be stale.
 
-/// Starts fetching `bytes` into the cache. It changes nothing but speed.
+use std::cell::Cell;
+use std::rc::Rc;
+
+const LINE_BYTES: usize = 64;
+/// What a product fetches for each tile of its sums. That is 5 to 10 GB/s.
+const RUN_BYTES: usize = 8 * LINE_BYTES;
+/// More would not outlast their wait in the second-level cache.
+const RUNS_MAX: usize = 1024;
+
+/// Starts fetching `values` into the cache.
 #[inline(always)]
-#[allow(unsafe_code, unused_variables)]
-pub fn prefetch(bytes: &[u8]) {
+pub fn prefetch<T>(values: &[T]) {
     // Past a few lines, the processor's own prefetcher takes over.
-    #[cfg(target_arch = "x86_64")]
-    for byte in bytes.iter().step_by(64).take(8).chain(bytes.last()) {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        // SAFETY: every x86-64 processor has SSE.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(byte).cast()) };
+    for line in 0..size_of_val(values).min(RUN_BYTES).div_ceil(LINE_BYTES) {
+        prefetch_line(values.as_ptr().wrapping_byte_add(line * LINE_BYTES));
+    }
+    if let Some(last) = values.last() {
+        prefetch_line(last);
     }
 }
 
@@ -22,4 +32,57 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
     unsafe {
         std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast())
     };
+}
+
+/// Has this thread's next products fetch `parts` little by little, since they leave the memory idle. The latest request is
+/// served first, and the oldest are forgotten.
+#[inline]
+pub fn prefetch_during_products<'a, T: 'a>(parts: impl IntoIterator<Item = &'a [T]>) {
+    let upcoming = Upcoming::of_this_thread();
+    for part in parts {
+        for run in 0..size_of_val(part).div_ceil(RUN_BYTES).min(RUNS_MAX) {
+            upcoming.push(part.as_ptr().cast::<u8>().wrapping_add(run * RUN_BYTES));
+        }
+    }
+}
+
+/// The runs that a thread has yet to fetch, as a stack in a ring.
+pub(crate) struct Upcoming {
+    runs: [Cell<*const u8>; RUNS_MAX],
+    top: Cell<usize>,
+    count: Cell<usize>,
+}
+
+impl Upcoming {
+    pub fn of_this_thread() -> Rc<Self> {
+        thread_local!(static UPCOMING: Rc<Upcoming> = Rc::new(Upcoming {
+            runs: [const { Cell::new(std::ptr::null()) }; RUNS_MAX],
+            top: Cell::new(0),
+            count: Cell::new(0),
+        }));
+        UPCOMING.with(Rc::clone)
+    }
+
+    #[inline]
+    fn push(&self, run: *const u8) {
+        self.top.set((self.top.get() + 1) % RUNS_MAX);
+        self.runs[self.top.get()].set(run);
+        self.count.set(RUNS_MAX.min(self.count.get() + 1));
+    }
+
+    /// Starts fetching one run into the second-level cache, if any is left.
+    #[inline(always)]
+    #[allow(unsafe_code, unused_variables)]
+    pub fn fetch_run(&self) {
+        let Some(count) = self.count.get().checked_sub(1) else { return };
+        let run = self.runs[self.top.get() % RUNS_MAX].get();
+        self.top.set((self.top.get() + RUNS_MAX - 1) % RUNS_MAX);
+        self.count.set(count);
+        #[cfg(target_arch = "x86_64")]
+        for line in 0..RUN_BYTES / LINE_BYTES {
+            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+            // SAFETY: as in `prefetch_line`.
+            unsafe { _mm_prefetch::<_MM_HINT_T1>(run.wrapping_add(line * LINE_BYTES).cast()) };
+        }
+    }
 }

@@ -3,8 +3,10 @@
 //! Values are rounded as a product rounds its factors, so a bfloat16 product cannot tell that they were saved.
 #![allow(unsafe_code)]
 
+use std::ops::Range;
+
 use crate::matrix::Aligned;
-use crate::prefetch::prefetch_line;
+use crate::prefetch::{prefetch_during_products, prefetch_line};
 use crate::{
     Checksum, LANES, Path, Precision, Vector, View, ViewMut, dispatch, for_lanes, twice, write_twice,
 };
@@ -54,6 +56,11 @@ impl SavedMatrix {
     /// As [`Self::read`], with each row multiplied by its factor.
     pub fn read_scaled(&self, path: Path, first: usize, factors: &[f32], rows: ViewMut) {
         write_twice([rows], |[rows]| dispatch!(path, Self::read_rows(self, first, Some(factors), rows)));
+    }
+
+    /// See [`prefetch_during_products`]. It does nothing unless it has those rows.
+    pub fn prefetch_during_products(&self, rows: Range<usize>) {
+        prefetch_during_products(self.words.get(rows.start * self.row_words..rows.end * self.row_words));
     }
 
     /// Reads all of its memory.

@@ -5,7 +5,8 @@
 
 use trimtab_model::UnitGradient;
 use trimtab_numerics::{
-    Left, Matrix, SavedMatrix, View, ViewMut, dispatch, scale, share, share_in_turns, with_room, write_twice,
+    Left, Matrix, SavedMatrix, View, ViewMut, dispatch, prefetch_during_products, scale, share,
+    share_in_turns, with_room, write_twice,
 };
 
 use super::attention_head::SavedAttention;
@@ -135,6 +136,7 @@ impl Model {
                         let mut rows = rows.shaped(tile.height(), hidden);
                         let input = self.norm_saved(norm, &saved.input, rows.view_mut(), other_rows);
                         inputs.pack(self, &tile, rows.view());
+                        prefetch_during_products([&*d_inputs]);
                         backward(&tile, rows.view_mut());
                         norm.tile_backward(
                             self,

@@ -71,6 +71,16 @@ impl Heads {
         }
     }
 
+    /// Has the next products fetch some heads of a tile, if there is such a tile.
+    pub fn prefetch(&self, model: &Model, part: Part, heads: Range<usize>, sequence: usize, position: usize) {
+        let (seq_len, index) = (model.config.seq_len, position / TILE_ROWS);
+        let height = TILE_ROWS.min(seq_len - index * TILE_ROWS);
+        let tile = self.0.get(sequence * seq_len.div_ceil(TILE_ROWS) + index);
+        if let Some(saved) = tile.and_then(|parts| parts[part as usize].try_read()) {
+            saved.prefetch_during_products(heads.start * height..heads.end * height);
+        }
+    }
+
     /// Reads some heads into `room`.
     pub fn read<'a>(
         &self,
@@ -85,8 +95,10 @@ impl Heads {
         rows
     }
 
-    /// The same for all heads.
+    /// The same for all heads. The next tile is expected to follow.
     pub fn read_all<'a>(&self, model: &Model, part: Part, tile: &Tile, room: &'a mut Matrix) -> ViewMut<'a> {
-        self.read(model, part, 0..part.shape(model).0, tile, room)
+        let (heads, seq_len, end) = (0..part.shape(model).0, model.config.seq_len, tile.positions.end);
+        self.prefetch(model, part, heads.clone(), tile.sequence + end / seq_len, end % seq_len);
+        self.read(model, part, heads, tile, room)
     }
 }

@@ -47,6 +47,10 @@ pub(super) fn add_weight_gradient(
     for band in tiles(height, band_rows) {
         preemption_point();
         let mut sum = sum.rows_mut(if only { 0..band.len() } else { band.clone() });
+        let offset = place.offset + band.start * place.stride;
+        if run.last {
+            gradient.prefetch(place.vector, offset, place.stride, [band.len(), width]);
+        }
         products.accumulate(
             d_outputs.columns(band.clone()).transposed(),
             inputs.all(),
@@ -54,7 +58,7 @@ pub(super) fn add_weight_gradient(
             !run.first,
         );
         if run.last {
-            gradient.add(place.vector, place.offset + band.start * place.stride, place.stride, sum.view());
+            gradient.add(place.vector, offset, place.stride, sum.view());
         }
     }
 }

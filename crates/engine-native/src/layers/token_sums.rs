@@ -179,6 +179,8 @@ impl Model {
                 let mut block = room.shaped(rows.len(), columns.len());
                 let sequences = if d_outputs.unit_rows.is_some() { 1 } else { d_outputs.packed.len() };
                 let mut factors = d_outputs.packed.iter().zip(&inputs.packed);
+                let offset = place.offset + rows.start * place.stride + columns.start;
+                gradients[0].prefetch(place.vector, offset, place.stride, [rows.len(), columns.len()]);
                 for gradient in gradients {
                     for (sequence, (d_outputs, inputs)) in factors.by_ref().take(sequences).enumerate() {
                         let (d_outputs, inputs) = (d_outputs.read(), inputs.read());
@@ -186,7 +188,6 @@ impl Model {
                             (d_outputs.columns(rows.clone()), inputs.columns(columns.clone()));
                         self.backward.accumulate(left.transposed(), right, block.view_mut(), sequence > 0);
                     }
-                    let offset = place.offset + rows.start * place.stride + columns.start;
                     gradient.add(place.vector, offset, place.stride, block.view());
                 }
             });

@@ -13,7 +13,7 @@ use super::integers::{BLOCK, BLOCK_WORDS, SPAN};
 use super::packing::{self, Place};
 use super::{Products, Rounding};
 use crate::matrix::Aligned;
-use crate::{Checksum, LANES, View, twice};
+use crate::{Checksum, LANES, View, prefetch_during_products, twice};
 
 /// Columns of a [`Right`] that lie together.
 pub(super) const PANEL: usize = 4 * LANES;
@@ -282,6 +282,11 @@ impl Right {
     pub fn bytes(products: Products, height: usize, width: usize) -> usize {
         let shape = Self::shape(products, height, width);
         (shape.scales() + width.div_ceil(PANEL) * shape.panel_step) * size_of::<f32>()
+    }
+
+    /// See [`prefetch_during_products`].
+    pub fn prefetch_during_products(&self) {
+        prefetch_during_products([&self.words[..self.width().div_ceil(PANEL) * self.shape.panel_step]]);
     }
 
     /// Adds all of its memory to `checksum`.

@@ -6,11 +6,15 @@
 
 use super::factors::{Factor, PANEL};
 use super::format::Format;
+use crate::prefetch::Upcoming;
 use crate::{LANES, Vector, ViewMut, for_lanes, tiles};
+
+/// A tile of this depth lasts about as long as one of integers.
+const WORDS_PER_FETCH: usize = 32;
 
 #[inline(always)]
 pub(super) fn multiply<F: Format>(_: F, left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
-    let (a, b) = (left.shape, right.shape);
+    let (a, b, upcoming) = (left.shape, right.shape, &*Upcoming::of_this_thread());
     // Processors with narrow registers have smaller caches too.
     for words in tiles(a.words(a.depth), if F::V::MANY_REGISTERS { 128 } else { 64 }) {
         for columns in tiles(b.outer, PANEL) {
@@ -18,8 +22,8 @@ pub(super) fn multiply<F: Format>(_: F, left: Factor, right: Factor, mut out: Vi
             let right = &right.words[b.start_of(columns.start) + words.start * PANEL..];
             let (resume, words, out) = (resume || words.start > 0, words.len(), out.columns_mut(columns));
             match a.word_step {
-                1 => Block::<false> { left, right, words, resume }.run::<F>(out),
-                _ => Block::<true> { left, right, words, resume }.run::<F>(out),
+                1 => Block::<false> { left, right, words, resume, upcoming }.run::<F>(out),
+                _ => Block::<true> { left, right, words, resume, upcoming }.run::<F>(out),
             }
         }
     }
@@ -32,6 +36,7 @@ struct Block<'a, const TRANSPOSED: bool> {
     right: &'a [f32],
     words: usize,
     resume: bool,
+    upcoming: &'a Upcoming,
 }
 
 impl<const TRANSPOSED: bool> Block<'_, TRANSPOSED> {
@@ -67,6 +72,9 @@ impl<const TRANSPOSED: bool> Block<'_, TRANSPOSED> {
     fn tiles<F: Format, const VECTORS: usize, const ROWS: usize>(&self, first_row: usize, out: &mut ViewMut) {
         let (left, tile_width) = (&self.left.words[self.left.shape.start_of(first_row)..], VECTORS * LANES);
         let rows = ROWS.min(out.height() - first_row);
+        for _ in 0..self.words.div_ceil(WORDS_PER_FETCH) {
+            self.upcoming.fetch_run();
+        }
         for columns in tiles(out.width(), tile_width) {
             let right = &self.right[columns.start..];
             if rows == ROWS && columns.len() == tile_width {

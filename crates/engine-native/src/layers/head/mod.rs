@@ -276,6 +276,7 @@ impl Model {
                             scratch.head.tile.shaped(rows.len(), words.len()),
                             weights.columns(words.clone()),
                         );
+                        exponentials.prefetch_during_products(rows.clone());
                         self.logits.multiply(normed_rows.rows(rows.clone()), weights, logits.view_mut());
                         for (row, column) in targets_among(&targets_t[rows.clone()], &words) {
                             target_logits_t.lock()[rows.start + row] = logits.row(row)[column];

@@ -169,8 +169,10 @@ impl Model {
                     let end = words.end.min(start + RUN_WORDS);
                     words.start = (start..end).find(|&word| by_word.is_empty_row(word)).unwrap_or(end);
                     let mut sums = scratch.head.tile.shaped(words.start - start, hidden);
+                    let offset = offset + (first + start) * hidden;
+                    gradient.prefetch(vector, offset, hidden, [sums.height(), hidden]);
                     by_word.accumulate(self.path(), start..words.start, normed_td, sums.view_mut(), false);
-                    gradient.add(vector, offset + (first + start) * hidden, hidden, sums.view());
+                    gradient.add(vector, offset, hidden, sums.view());
                 }
             });
         };

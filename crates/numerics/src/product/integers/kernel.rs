@@ -10,7 +10,7 @@ use super::factor_sums::{Sums, audit, sums_of};
 use super::multipliers::Multiplier;
 use super::weighted_sums::Weights;
 use super::{BLOCK, BLOCK_WORDS, HALF, PLAIN_OFFSETS, SPAN, SPAN_WORDS, blocks_and_rest};
-use crate::prefetch::prefetch_line;
+use crate::prefetch::{Upcoming, prefetch_line};
 use crate::product::factors::{Factor, PANEL};
 use crate::{LANES, Vector, ViewMut, for_lanes, tiles};
 
@@ -22,7 +22,7 @@ const CACHED_ROWS: usize = 256;
 #[inline(always)]
 pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
     let (a, b) = (left.shape, right.shape);
-    let mut check = Check::default();
+    let (mut check, upcoming) = (Check::default(), &*Upcoming::of_this_thread());
     // It must stay in memory, since the sums need the registers.
     let check = std::hint::black_box(&mut check);
     let [mut left_room, mut right_room]: [Sums; 2] = [[[0.0; SPAN_WORDS]; 2]; 2];
@@ -57,6 +57,7 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
                             next: fetches.then(|| {
                                 right.words.as_ptr().wrapping_add(start_of(&right, next_span, next_column))
                             }),
+                            upcoming,
                         };
                         let left_sums = sums_of::<M>(&left, span, row, &mut left_room);
                         let right_sums = sums_of::<M>(&right, span, columns.start, &mut right_room);
@@ -163,6 +164,7 @@ struct Piece<'a> {
     fetches_out: bool,
     /// Words of the right factor to prefetch. They may lie past its end.
     next: Option<*const f32>,
+    upcoming: &'a Upcoming,
 }
 
 impl Piece<'_> {
@@ -210,6 +212,7 @@ impl Piece<'_> {
                         fetched += LANES;
                     }
                 }
+                self.upcoming.fetch_run();
                 // SAFETY: the assertions cover every tile of the factors, and this one lies wholly within `out`.
                 unsafe {
                     let corner = out.values.as_mut_ptr().add(row * stride + column);
