@@ -17,6 +17,8 @@ pub struct SparseMatrix {
     entries: Vec<Entry>,
     /// For each row, where its entries end.
     ends: Vec<usize>,
+    /// Every entry's column is below it.
+    width: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, bytemuck::Pod, bytemuck::Zeroable)]
@@ -33,12 +35,14 @@ impl SparseMatrix {
     /// Removes all rows.
     pub fn clear(&mut self) {
         self.entries.clear();
+        self.width = 0;
         self.ends.clear();
     }
 
     /// Adds an entry to the row that is being written.
     #[inline(always)]
     pub fn push(&mut self, column: usize, value: f32) {
+        self.width = self.width.max(column as u32 as usize + 1);
         self.entries.push(Entry { column: column as u32, value });
     }
 
@@ -64,6 +68,7 @@ impl SparseMatrix {
     pub fn transpose<'a>(&mut self, parts: impl Iterator<Item = &'a Self> + Clone, width: usize) {
         self.ends.clear();
         self.ends.resize(width, 0);
+        self.width = parts.clone().map(|part| part.ends.len()).sum();
         for part in parts.clone() {
             part.entries.iter().for_each(|entry| self.ends[entry.column as usize] += 1);
         }
@@ -72,6 +77,7 @@ impl SparseMatrix {
         for end in &mut self.ends {
             (*end, count) = (count, count + *end);
         }
+        self.entries.clear();
         self.entries.resize(count, Entry::default());
         let rows = parts.flat_map(|part| (0..part.ends.len()).map(|row| &part.entries[part.row(row)]));
         for (row, entries) in (0..).zip(rows) {
