@@ -38,7 +38,7 @@ pub use config::{ConfigError, Gate, ModelConfig};
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
 pub use engine::{
     EVALUATION_UNIT, Engine, EngineError, Examples, ExpertUnits, IGNORED_TARGET, MoeGradient, Pass,
-    PassOptions, Weights, chosen_scores,
+    PassOptions, RunUpdate, Weights, chosen_scores,
 };
 pub use families::Family;
 pub use gradient::{

@@ -1,9 +1,9 @@
 //! One chunk's weights and optimizer state, at their owner.
 //!
 //! Invariant: a bit that flips in this memory at any moment is noticed before the next state is saved. Between updates
-//! a checksum guards it. An update is computed twice, on the state and on a checked copy, and the checksum, the hash
-//! and the working copy are all taken before the two results are compared. The copy's gradient is read back from the
-//! log's entry after that has been hashed, so an entry that would replay to other bits is noticed too.
+//! a checksum guards it. An update is [computed twice](super::two_updates), and the state is compared with its new checksum
+//! after the hash and the working copy have been taken. One update's gradient is read back from the log's entry after that has
+//! been hashed, so an entry that would replay to other bits is noticed too.
 //!
 //! A frozen chunk is only its working copy. That is checked at each use, and against the chunk's hash whenever it is saved.
 
@@ -13,10 +13,11 @@ use bytes::Bytes;
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_model::{ChunkGradient, ChunkId, Engine, SCALE_BLOCK};
 use trimtab_numerics::wire::{LoggedGradient, WorkingCopy};
-use trimtab_numerics::{LANES, Path, checksum_of_sums, power_of_two, twice};
+use trimtab_numerics::{LANES, Path, power_of_two, twice};
 
 use super::late::Flaw;
 use super::scales::GradientScales;
+use super::two_updates::{RUN_PARAMETERS, TwoUpdates};
 use crate::error::TaskError;
 
 /// In place of a gradient's factor, also in the log, this leaves the weights and the optimizer's state as they are.
@@ -136,49 +137,31 @@ impl OwnedChunk {
         let (sums, checksum) = if is_skipped { (Vec::new(), 0) } else { (sums, checksum) };
         let gradient =
             LoggedGradient { step: *step, skipped: *skipped, factor: *gradient_factor, exponents, sums };
-        let mean = mean_gradient(&gradient, parameters);
         self.working.check()?;
         let entry = is_logged.then(|| gradient.encode()).map(|bytes| (bytes.clone(), blake3::hash(&bytes)));
-        // A second mean would take memory that only a job with a log has been given.
-        let unlogged_mean = (!is_logged).then(|| checksum_of(&mean_gradient(&gradient, parameters)));
-        if checksum_of_sums(&gradient.sums) != checksum {
-            return Err(TaskError::Corrupt("a gradient"));
-        }
-        drop(gradient);
         let read_back = |(bytes, _): &(Bytes, _)| {
             let logged = LoggedGradient::decode(&mut &bytes[..], parameters)
                 .filter(|it| (it.step, it.skipped) == (*step, *skipped));
-            logged
-                .map(|logged| mean_gradient(&logged, parameters))
-                .ok_or(TaskError::Corrupt("a logged gradient"))
+            logged.ok_or(TaskError::Corrupt("a logged gradient"))
         };
-        let logged_mean = entry.as_ref().map(read_back).transpose()?;
+        let logged = entry.as_ref().map(read_back).transpose()?;
+        let twice = TwoUpdates { gradient, logged, checksum, parameters };
         let values = Arc::make_mut(&mut self.values);
         tamper(TamperSite::State, bytemuck::cast_slice_mut(values));
-        let mut twin = values.clone();
-        if checksum_of(&twin) != self.checksum {
-            return Err(DAMAGED);
-        }
-        let apply = |mean, state: &mut [f32]| match is_skipped {
-            true => Ok(()),
-            false => engine.update_trained(self.id, *step, *skipped, mean, &trained, state),
+        let outcome = match engine.update_by_runs(self.id, *step, *skipped).filter(|_| !is_skipped) {
+            Some(apply) => twice.by_runs(values, &mut self.checksum, RUN_PARAMETERS, &*apply)?,
+            None => twice.at_once(values, &mut self.checksum, &|_, mean, state| match is_skipped {
+                true => Ok(()),
+                false => engine.update_trained(self.id, *step, *skipped, mean, &trained, state),
+            })?,
         };
-        let outcome = apply(logged_mean.as_ref().unwrap_or(&mean), &mut twin).and(apply(&mean, values));
-        if unlogged_mean.is_some_and(|checksum| checksum != checksum_of(&mean)) {
-            return Err(TaskError::Corrupt("a gradient"));
-        }
 
-        self.checksum = checksum_of(&twin);
-        self.working = working_copy(&**engine, *scales, self.id, *step, &twin);
-        let weights = &twin[..mean.len()];
+        self.working = working_copy(&**engine, *scales, self.id, *step, values);
+        let weights = &values[..parameters];
         let is_finite = weights.iter().fold(true, |all, weight| all & weight.is_finite());
         let not_finite_at =
             (!is_finite).then(|| weights.iter().take_while(|weight| weight.is_finite()).count());
-        let bytes: &[u8] = bytemuck::cast_slice(&twin);
-        let updated = Updated { hash: blake3::hash(bytes), not_finite_at, entry };
-        if bytes != bytemuck::cast_slice::<_, u8>(values) {
-            return Err(DAMAGED);
-        }
+        let updated = Updated { hash: checked_hash(values, self.checksum)?, not_finite_at, entry };
         tamper(TamperSite::Snapshot, bytemuck::cast_slice_mut(values));
         Ok(if is_finite { outcome.map(|()| updated)? } else { updated })
     }
@@ -203,6 +186,16 @@ pub(super) fn checksum_of(values: &[f32]) -> u32 {
     crc32fast::hash(bytemuck::cast_slice(values))
 }
 
+/// Fails unless `values` still have their `checksum` after they have been hashed.
+fn checked_hash(values: &[f32], checksum: u32) -> Result<blake3::Hash, TaskError> {
+    let (mut hash, mut found) = (blake3::Hasher::new(), crc32fast::Hasher::new());
+    for bytes in values.chunks(4 * RUN_PARAMETERS).map(bytemuck::cast_slice) {
+        hash.update(bytes);
+        found.update(bytes);
+    }
+    (found.finalize() == checksum).then(|| hash.finalize()).ok_or(DAMAGED)
+}
+
 pub(super) fn working_copy(
     engine: &dyn Engine,
     scales: GradientScales,
@@ -213,17 +206,6 @@ pub(super) fn working_copy(
     let exponents = twice(|| scales.exponents(engine, id, step, state));
     let weights = &state[..engine.description().size_of(id).parameters];
     Arc::new(WorkingCopy::new(weights, &exponents, scales.has_exact_weights))
-}
-
-/// The clipped mean gradient that the integer sums stand for.
-pub(super) fn mean_gradient(gradient: &LoggedGradient, parameters: usize) -> Vec<f32> {
-    let mut values = vec![0.0; parameters];
-    let blocks = values.chunks_mut(SCALE_BLOCK).zip(gradient.sums.chunks(SCALE_BLOCK));
-    for ((values, sums), &exponent) in blocks.zip(&gradient.exponents) {
-        let scale = (f64::from(power_of_two(exponent)) * gradient.factor) as f32;
-        values.iter_mut().zip(sums).for_each(|(value, &sum)| *value = sum as f32 * scale);
-    }
-    values
 }
 
 /// The squared norm of the gradient that the first of a chunk's complete sums stand for.

@@ -19,7 +19,8 @@ use trimtab_model::{ChunkId, Engine};
 use trimtab_numerics::wire::LoggedGradient;
 use trimtab_numerics::{Random, expect_intact};
 
-use super::owned::{DAMAGED, checksum_of, mean_gradient, squared_norm, working_copy};
+use super::owned::{DAMAGED, checksum_of, squared_norm, working_copy};
+use super::two_updates::mean_gradient;
 use super::{GradientScales, Gradients, SKIPPED_UPDATE, State};
 use crate::TrainError;
 use crate::context::Context;
@@ -199,7 +200,8 @@ fn result_of(
     }
     drop(state);
     let gradient = LoggedGradient::decode(&mut &packed[..], size.parameters)?;
-    let (step, skipped, mean) = (gradient.step, gradient.skipped, mean_gradient(&gradient, size.parameters));
+    let (step, skipped, mean) =
+        (gradient.step, gradient.skipped, mean_gradient(&gradient, 0..size.parameters));
     let norm = squared_norm(&gradient.sums, &gradient.exponents, tamper);
     drop((packed, gradient));
     let outcome = engine.update_trained(id, step, skipped, &{ mean }, &trained, &mut values);

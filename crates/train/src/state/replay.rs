@@ -10,7 +10,8 @@ use trimtab_job::placement::{Chunks, Content};
 use trimtab_model::{ChunkId, Engine};
 use trimtab_numerics::wire::LoggedGradient;
 
-use super::owned::{SKIPPED_UPDATE, mean_gradient, share};
+use super::owned::{SKIPPED_UPDATE, share};
+use super::two_updates::mean_gradient;
 
 /// The optimizer of a job with the built-in model.
 pub struct Replayer {
@@ -55,7 +56,7 @@ impl Replaying<'_> {
             if gradient.factor == SKIPPED_UPDATE {
                 continue;
             }
-            let mean = mean_gradient(&gradient, parameters);
+            let mean = mean_gradient(&gradient, 0..parameters);
             self.engine
                 .update_trained(
                     self.id,
