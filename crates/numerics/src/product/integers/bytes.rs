@@ -285,7 +285,7 @@ pub(super) fn pack_left<V: Vector>(matrix: View, Place { words, scales, shape }:
             strips.pack(format, matrix.part(rows.clone(), depth), &shape, words, scales);
         }
     }
-    write_sums::<V, true>(Place { words, scales, shape });
+    write_sums(Place { words, scales, shape });
 }
 
 #[inline(always)]
@@ -315,7 +315,7 @@ pub(super) fn pack_transposed<V: Vector>(
             }
         }
     }
-    write_sums::<V, true>(Place { words, scales, shape });
+    write_sums(Place { words, scales, shape });
 }
 
 /// One span of sixteen columns, by run, word and byte.
@@ -347,11 +347,7 @@ pub(super) fn pack_right<V: Vector>(matrix: View, Place { words, scales, shape }
             format.write_offsets(totals, &shape, of_columns);
             // The panel is still in the first-level cache.
             if columns.end == matrix.width() || columns.end.is_multiple_of(PANEL) {
-                write_panel_sums::<V, true>(
-                    Place { words, scales, shape },
-                    span,
-                    columns.start / PANEL * PANEL,
-                );
+                write_panel_sums(Place { words, scales, shape }, span, columns.start / PANEL * PANEL);
             }
         }
     }

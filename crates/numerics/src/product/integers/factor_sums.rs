@@ -12,7 +12,6 @@ use std::mem::MaybeUninit;
 
 use super::bytes::{bias_of, flip_signs, halves};
 use super::kernel::{load, start_of};
-use super::multipliers::Multiplier;
 use super::weighted_sums::{PanelWeights, WeightedSums, Weights};
 use super::{BLOCK_WORDS, HALF, SPAN, SPAN_WORDS, WrongProduct};
 use crate::product::factors::{Factor, PANEL, Shape};
@@ -32,33 +31,28 @@ fn place_of(shape: &Shape, span: usize, first: usize, half: usize) -> usize {
 }
 
 /// Completes a factor whose words have been written.
-#[inline(always)]
-pub(super) fn write_sums<V: Vector, const BYTES: bool>(Place { words, scales, shape }: Place) {
+pub(super) fn write_sums(Place { words, scales, shape }: Place) {
     for first in (0..shape.outer).step_by(PANEL) {
         for span in 0..shape.depth.div_ceil(SPAN) {
-            write_panel_sums::<V, BYTES>(Place { words, scales, shape }, span, first);
+            write_panel_sums(Place { words, scales, shape }, span, first);
         }
     }
 }
 
 /// Likewise for one span of the panel that begins at `first`.
-#[inline(always)]
-pub(super) fn write_panel_sums<V: Vector, const BYTES: bool>(
-    Place { words, scales, shape }: Place,
-    span: usize,
-    first: usize,
-) {
-    if shape.summed_outer == 0 {
-        return;
+#[inline]
+pub(super) fn write_panel_sums(Place { words, scales, shape }: Place, span: usize, first: usize) {
+    if shape.summed_outer > 0 {
+        let (low, high) = scales[place_of(&shape, span, first, 0)..].split_at_mut(shape.scales_to_offsets);
+        let (factor, sums) =
+            (Factor { words, scales: &[], shape }, [&mut low[..SPAN_WORDS], &mut high[..SPAN_WORDS]]);
+        plain_sums(&factor, span, first, sums);
     }
-    let (low, high) = scales[place_of(&shape, span, first, 0)..].split_at_mut(shape.scales_to_offsets);
-    let factor = Factor { words, scales: &[], shape };
-    add_up::<V, BYTES>(&factor, span, first, [&mut low[..SPAN_WORDS], &mut high[..SPAN_WORDS]], None);
 }
 
 /// The sums over the panel of a view that begins at `first`.
 #[inline(always)]
-pub(super) fn sums_of<'a, M: Multiplier>(
+pub(super) fn sums_of<'a>(
     factor: &Factor<'a>,
     span: usize,
     first: usize,
@@ -70,14 +64,30 @@ pub(super) fn sums_of<'a, M: Multiplier>(
         return [&factor.scales[low..][..SPAN_WORDS], &factor.scales[high..][..SPAN_WORDS]];
     }
     let [low, high] = room;
-    match M::BYTES {
-        true => add_up::<M::V, true>(factor, span, first, [low, high], None),
-        false => add_up::<M::V, false>(factor, span, first, [low, high], None),
-    }
+    plain_sums(factor, span, first, [low, high]);
     [low, high]
 }
 
-/// Adds one span of the panel of a view that begins at `first` to `weighted`. It is not compiled again for each kernel.
+/// It is not compiled again for each kernel and each way of packing.
+#[inline(never)]
+fn plain_sums(factor: &Factor, span: usize, first: usize, sums: [&mut [f32]; 2]) {
+    match factor.shape.rounding.is_to_bytes() {
+        true => dispatch!(Path::chosen(), sums_of_bytes(factor, span, first, sums)),
+        false => dispatch!(Path::chosen(), sums_of_words(factor, span, first, sums)),
+    }
+}
+
+#[inline(always)]
+fn sums_of_bytes<V: Vector>(factor: &Factor, span: usize, first: usize, sums: [&mut [f32]; 2]) {
+    add_up::<V, true, false>(factor, span, first, sums, (&PanelWeights::NONE, &mut []));
+}
+
+#[inline(always)]
+fn sums_of_words<V: Vector>(factor: &Factor, span: usize, first: usize, sums: [&mut [f32]; 2]) {
+    add_up::<V, false, false>(factor, span, first, sums, (&PanelWeights::NONE, &mut []));
+}
+
+/// Adds one span of the panel of a view that begins at `first` to `weighted`.
 ///
 /// # Panics
 ///
@@ -128,7 +138,7 @@ fn audit_on<V: Vector, const BYTES: bool>(
     let shape = Shape { outer: view.shape.outer.max(view.shape.summed_outer), ..view.shape };
     let (mut sums, mut differences): (Sums, _) = ([[0.0; SPAN_WORDS]; 2], V::splat(0.0));
     let [low, high] = &mut sums;
-    add_up::<V, BYTES>(&Factor { shape, ..*view }, span, first, [low, high], Some((&weights, weighted)));
+    add_up::<V, BYTES, true>(&Factor { shape, ..*view }, span, first, [low, high], (&weights, weighted));
     if shape.summed_outer <= first {
         return true;
     }
@@ -148,15 +158,15 @@ type Terms<V> = [V; TERMS];
 const TERMS: usize = 6;
 
 #[inline(always)]
-fn add_up<V: Vector, const BYTES: bool>(
+fn add_up<V: Vector, const BYTES: bool, const WEIGHTED: bool>(
     factor: &Factor,
     span: usize,
     first: usize,
     [low, high]: [&mut [f32]; 2],
-    mut weighted: Option<(&PanelWeights, &mut WeightedSums)>,
+    (weights, weighted): (&PanelWeights, &mut [f32]),
 ) {
     let (shape, start, zero) = (&factor.shape, start_of(factor, span, first), V::splat(0.0));
-    let (outer, weights) = (PANEL.min(shape.outer - first), weighted.as_ref().map(|it| it.0));
+    let outer = PANEL.min(shape.outer - first);
     let (runs, values) = if BYTES { (2, 4) } else { (4, 2) };
     for run in 0..runs {
         let word = run * HALF;
@@ -166,9 +176,11 @@ fn add_up<V: Vector, const BYTES: bool>(
         let (flips, bias) = if BYTES { flips_and_bias(shape, run) } else { (zero, 0) };
         let terms = match shape.word_step {
             _ if lanes == 0 => [zero; TERMS],
-            1 => over_rows::<V, BYTES>(&factor.words[at..], outer, flips, weights),
-            _ if outer == PANEL => over_columns::<V, BYTES>(&factor.words[at..], PANEL, flips, weights),
-            _ => over_columns::<V, BYTES>(&factor.words[at..], outer, flips, weights),
+            1 => over_rows::<V, BYTES, WEIGHTED>(&factor.words[at..], outer, flips, weights),
+            _ if outer == PANEL => {
+                over_columns::<V, BYTES, WEIGHTED>(&factor.words[at..], PANEL, flips, weights)
+            }
+            _ => over_columns::<V, BYTES, WEIGHTED>(&factor.words[at..], outer, flips, weights),
         };
         if BYTES {
             let excess = bias * outer as i16;
@@ -178,11 +190,11 @@ fn add_up<V: Vector, const BYTES: bool>(
             terms[0].first_or(lanes, zero).write(low, word);
             terms[1].first_or(lanes, zero).write(high, word);
         }
-        if let Some((weights, sums)) = &mut weighted {
+        if WEIGHTED {
             let unbias = V::splat(f32::from_bits((-i32::from(bias) * weights.total) as u32));
             for value in 0..values {
                 let (at, term) = ((run * values + value) * LANES, terms[2 + value].add_integers(unbias));
-                V::read(*sums, at).add_integers(term.first_or(lanes, zero)).write(*sums, at);
+                V::read(weighted, at).add_integers(term.first_or(lanes, zero)).write(weighted, at);
             }
         }
     }
@@ -199,7 +211,11 @@ fn flips_and_bias<V: Vector>(shape: &Shape, run: usize) -> (V, i16) {
 
 /// Adds two vectors of words, each with its weights for the low and the high halves.
 #[inline(always)]
-fn add_two<V: Vector, const BYTES: bool>(terms: &mut Terms<V>, words: [V; 2], weights: Option<[[V; 2]; 2]>) {
+fn add_two<V: Vector, const BYTES: bool, const WEIGHTED: bool>(
+    terms: &mut Terms<V>,
+    words: [V; 2],
+    weights: [[V; 2]; 2],
+) {
     if !BYTES {
         // The sum of two integers is still an `i16`.
         let both = words[0].add_words(words[1]);
@@ -213,7 +229,7 @@ fn add_two<V: Vector, const BYTES: bool>(terms: &mut Terms<V>, words: [V; 2], we
                 values = values.byte_products(halves(1 << (8 * odd), 1 << (8 * odd)));
                 terms[odd] = terms[odd].add_words(values);
             }
-            if let Some(weights) = weights {
+            if WEIGHTED {
                 terms[2 + 2 * odd] = terms[2 + 2 * odd].add_word_products(values, weights[line][0]);
                 terms[3 + 2 * odd] = terms[3 + 2 * odd].add_word_products(values, weights[line][1]);
             }
@@ -223,11 +239,11 @@ fn add_two<V: Vector, const BYTES: bool>(terms: &mut Terms<V>, words: [V; 2], we
 
 /// One run of a factor whose rows lie one after another.
 #[inline(always)]
-fn over_rows<V: Vector, const BYTES: bool>(
+fn over_rows<V: Vector, const BYTES: bool, const WEIGHTED: bool>(
     words: &[f32],
     rows: usize,
     flips: V,
-    weights: Option<&PanelWeights>,
+    weights: &PanelWeights,
 ) -> Terms<V> {
     let (words, zero) = (words[..(rows - 1) * BLOCK_WORDS + HALF].as_ptr(), V::splat(0.0));
     let mut terms = [zero; TERMS];
@@ -237,11 +253,11 @@ fn over_rows<V: Vector, const BYTES: bool>(
             let (first, second) =
                 (load(words, 2 * pair * BLOCK_WORDS), load(words, (2 * pair + 1) * BLOCK_WORDS));
             let lines = [zero.or_difference(first, flips), zero.or_difference(second, flips)];
-            add_two::<V, BYTES>(&mut terms, lines, PanelWeights::of_two_rows(weights, pair));
+            add_two::<V, BYTES, WEIGHTED>(&mut terms, lines, weights.of_two_rows(pair));
         }
         if rows % 2 == 1 {
             let lines = [zero.or_difference(load(words, (rows - 1) * BLOCK_WORDS), flips), zero];
-            add_two::<V, BYTES>(&mut terms, lines, PanelWeights::of_two_rows(weights, rows / 2));
+            add_two::<V, BYTES, WEIGHTED>(&mut terms, lines, weights.of_two_rows(rows / 2));
         }
     }
     terms
@@ -249,21 +265,21 @@ fn over_rows<V: Vector, const BYTES: bool>(
 
 /// One run of a factor whose columns lie side by side.
 #[inline(always)]
-fn over_columns<V: Vector, const BYTES: bool>(
+fn over_columns<V: Vector, const BYTES: bool, const WEIGHTED: bool>(
     words: &[f32],
     columns: usize,
     flips: V,
-    weights: Option<&PanelWeights>,
+    weights: &PanelWeights,
 ) -> Terms<V> {
     let (words, zero) = (&words[..HALF * PANEL], V::splat(0.0));
-    let count = if weights.is_none() {
+    let count = if !WEIGHTED {
         2
     } else if BYTES {
         TERMS
     } else {
         4
     };
-    let weights = [PanelWeights::of_two_lines(weights, 0), PanelWeights::of_two_lines(weights, 1)];
+    let weights = [weights.of_two_lines(0), weights.of_two_lines(1)];
     // Unless it is hidden, the compiler copies the whole array to set each vector.
     let mut by_word = [[MaybeUninit::<V>::uninit(); HALF]; TERMS];
     let by_word = std::hint::black_box(&mut by_word);
@@ -276,7 +292,7 @@ fn over_columns<V: Vector, const BYTES: bool>(
                 let words = zero.or_difference(V::read(words, word * PANEL + at), flips);
                 lines[line] = words.first_or(columns.saturating_sub(at), zero);
             }
-            add_two::<V, BYTES>(&mut terms, lines, weights[pair]);
+            add_two::<V, BYTES, WEIGHTED>(&mut terms, lines, weights[pair]);
         }
         for term in 0..count {
             by_word[term][word].write(terms[term]);

@@ -59,8 +59,8 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: View
                             }),
                             upcoming,
                         };
-                        let left_sums = sums_of::<M>(&left, span, row, &mut left_room);
-                        let right_sums = sums_of::<M>(&right, span, columns.start, &mut right_room);
+                        let left_sums = sums_of(&left, span, row, &mut left_room);
+                        let right_sums = sums_of(&right, span, columns.start, &mut right_room);
                         for sums in [left_sums[0], left_sums[1], right_sums[0], right_sums[1]] {
                             for at in (0..SPAN_WORDS).step_by(LANES) {
                                 prefetch_line(sums.as_ptr().wrapping_add(at));

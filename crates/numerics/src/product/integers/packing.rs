@@ -143,7 +143,7 @@ pub fn pack_left<V: Vector>(matrix: View, Place { words, scales, shape }: Place)
             strips.pack(matrix.part(rows.clone(), depth), words, shape.block_step, scales);
         }
     }
-    write_sums::<V, false>(Place { words, scales, shape });
+    write_sums(Place { words, scales, shape });
 }
 
 #[inline(always)]
@@ -167,7 +167,7 @@ pub fn pack_transposed<V: Vector>(matrix: View, Place { words, scales, shape }: 
             }
         }
     }
-    write_sums::<V, false>(Place { words, scales, shape });
+    write_sums(Place { words, scales, shape });
 }
 
 #[inline(always)]
@@ -184,11 +184,7 @@ pub fn pack_right<V: Vector>(matrix: View, Place { words, scales, shape }: Place
             pack_columns::<V>(part, blocks, &mut words[start..], run_scales, offsets);
             // The panel is still in the first-level cache.
             if columns.end == matrix.width() || columns.end.is_multiple_of(PANEL) {
-                write_panel_sums::<V, false>(
-                    Place { words, scales, shape },
-                    span,
-                    columns.start / PANEL * PANEL,
-                );
+                write_panel_sums(Place { words, scales, shape }, span, columns.start / PANEL * PANEL);
             }
         }
     }

@@ -84,15 +84,17 @@ pub(super) struct PanelWeights {
 }
 
 impl PanelWeights {
+    pub const NONE: Self = Self { halves: [[0.0; PANEL]; 2], total: 0 };
+
     #[inline(always)]
-    pub fn of_two_rows<V: Vector>(weights: Option<&Self>, pair: usize) -> Option<[[V; 2]; 2]> {
-        let (Self { halves: [low, high], .. }, row) = (weights?, 2 * pair % PANEL);
-        Some([[V::splat(low[row]), V::splat(high[row])], [V::splat(low[row + 1]), V::splat(high[row + 1])]])
+    pub fn of_two_rows<V: Vector>(&self, pair: usize) -> [[V; 2]; 2] {
+        let ([low, high], row) = (&self.halves, 2 * pair % PANEL);
+        [[V::splat(low[row]), V::splat(high[row])], [V::splat(low[row + 1]), V::splat(high[row + 1])]]
     }
 
     #[inline(always)]
-    pub fn of_two_lines<V: Vector>(weights: Option<&Self>, pair: usize) -> Option<[[V; 2]; 2]> {
-        let (Self { halves: [low, high], .. }, at) = (weights?, 2 * pair * LANES);
-        Some([[V::read(low, at), V::read(high, at)], [V::read(low, at + LANES), V::read(high, at + LANES)]])
+    pub fn of_two_lines<V: Vector>(&self, pair: usize) -> [[V; 2]; 2] {
+        let ([low, high], at) = (&self.halves, 2 * pair * LANES);
+        [[V::read(low, at), V::read(high, at)], [V::read(low, at + LANES), V::read(high, at + LANES)]]
     }
 }
