@@ -15,5 +15,6 @@
 | [sampled-head](sampled-head.md) | The head's backward pass takes an unbiased sample of each token's words. |
 | [loss-of-cheaper-arithmetic](loss-of-cheaper-arithmetic.md) | Paired runs from scratch, at length and in tuning decide which arithmetic is the default. |
 | [around-the-kernels](around-the-kernels.md) | The kernels are at their limit, so experts keep values in spare memory, and short chunks go together. |
-| [waiting-for-memory](waiting-for-memory.md) | **Gone.** Products prefetch for the short loops, and rows and updates stay in the cache. tide still pays for the checksums. |
+| [waiting-for-memory](waiting-for-memory.md) | Products prefetch for the short loops, and updates stay in the cache. tide still pays for the checksums. |
+| [cost-of-the-checks](cost-of-the-checks.md) | The same checks go through memory less often. Jobs are still much slower than without second runs. |
 | [cost-of-muon](cost-of-muon.md) | Muon goes by tiles that threads share, and is now bound by its products. |

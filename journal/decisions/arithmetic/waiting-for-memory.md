@@ -1,6 +1,7 @@
 # Waiting for memory, and what tide has lost
 
-> **Gone.** The code that this entry measures is in `fbd7cd43`. It was taken out before any release, so that the next one holds only fixes.
+> This entry measures `fbd7cd43`, which had no second runs. Its changes were taken out, and then restored, except for decoding tile by tile, reading kept values where they lie, and the bfloat16 kernel's own prefetch.
+> [A later entry](cost-of-the-checks.md) has what they gain now.
 
 **The problem.** [reef gained less than the aim of 1.4 times, and tide had become slower](around-the-kernels.md). Products were 54% of reef's profile, and no other function had over 4%. Most samples of the short loops lay on a load from memory.
 
