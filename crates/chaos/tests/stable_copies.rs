@@ -377,7 +377,6 @@ fn a_copy_that_is_known_to_be_damaged_lets_no_host_leave() {
 }
 
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_copy_whose_damage_nobody_has_found_lets_no_host_leave() {
     assert_hands_over_the_only_good_copies(|cluster, _, partner| {
         let mut files = cluster.files(partner);

@@ -113,7 +113,7 @@
 | [ST4, ST5](st4-st5-spot-hosts-stood-in-for-stable-ones.md) | Spot hosts stood in for the stable hosts that three copies need, and a step was lost. |
 | [ST2, ST3](st2-st3-second-copies-filled-the-stable-disks.md) | Second copies drifted onto the stable hosts, and the job stood for good. |
 | [Restarts](restarts-outgrew-the-admitted-room.md) | Restarts stored a step again, tried the stable hosts in turn, and outgrew the admitted room. |
-| [Unfound damage](a-leaver-trusted-an-unread-copy.md) | A stable host can leave with the only good copy, since nobody rereads the other. |
+| [Unfound damage](a-leaver-trusted-an-unread-copy.md) | A stable host left with the only good copy, since nobody had reread the other. |
 | [Readers](readers-without-a-gap-held-all-garbage.md) | Readers that followed each other without a gap held all of a job's garbage. |
 | [Unsynced leaver](a-notice-on-a-disk-that-cannot-sync.md) | A host whose disk could not sync left with the last content of its files. |
 | [Repeated copy](a-copy-was-repeated-as-it-arrived.md) | A hand-over repeated a copy that was about to arrive, and lost a job. |

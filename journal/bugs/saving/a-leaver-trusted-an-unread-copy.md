@@ -8,10 +8,10 @@
 
 - Copying every file would move a whole disk at each restart.
 - Rereading every staying copy has no bound. A third of a 260 GB state takes three minutes at 500 MB/s, which is longer than most notices, and leaves no time to copy what is found.
-- Built, and not yet merged: the staying hosts reread the copies that will be alone, each job's newest first, for a third of the time that is left and at most 10 s. What they find is marked, so the next inventory shows a last copy, which is handed over as usual. Last copies that are known go first.
+- Chosen: the staying hosts reread the copies that will be alone, each job's newest first, for a third of the time that is left and at most 10 s. What they find is marked, so the next inventory shows a last copy, which is handed over as usual. Last copies that are known go first.
 
-**Still open.** That passes the test below. It also shifts the timing of `a_join_discards_nothing_of_a_step_that_is_overdue`, which then fails, because a successor is given up after 15 s although its hosts are only slow over their step. That must be fixed first.
+That shifted the timing of `a_join_discards_nothing_of_a_step_that_is_overdue`, which showed a fault of its own: a successor was given up after 15 s although its hosts were only slow over their step. That was fixed first.
 
-**Test.** The expected failure is `a_copy_whose_damage_nobody_has_found_lets_no_host_leave` in `crates/chaos/tests/stable_copies.rs`.
+**Test.** `a_copy_whose_damage_nobody_has_found_lets_no_host_leave` in `crates/chaos/tests/stable_copies.rs`.
 
-**Cost and limit of that option.** A stable host's restart takes up to 10 s longer, and one more inventory. What cannot be reread in that time still counts unread. Losing it takes two faults of one file's two holders, which `save.copies = 2` never covered. `drain` a host whose disk will not return.
+**Cost and limit.** A stable host's restart takes up to 10 s longer, and one more inventory. What cannot be reread in that time still counts unread. Losing it takes two faults of one file's two holders, which `save.copies = 2` never covered. `drain` a host whose disk will not return.

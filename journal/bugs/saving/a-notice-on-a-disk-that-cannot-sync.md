@@ -8,4 +8,4 @@
 
 **Tests.** `a_host_whose_disk_cannot_sync_leaves_with_no_last_copy` and `a_copy_that_is_known_to_be_damaged_lets_no_host_leave` in `crates/chaos/tests/stable_copies.rs`.
 
-**Cost.** Such a host stays until the repair or its notice ends. A hand-over still rereads no staying copy, so it counts one whose damage nobody has found yet.
+**Cost.** Such a host stays until the repair or its notice ends. Damage that nobody has found yet has [its own entry](a-leaver-trusted-an-unread-copy.md).

@@ -4,6 +4,7 @@
 //! - A host is let go only if an inventory, which was begun after its last duty had ended, shows no last copy on it. Until then
 //!   the hand-over is repeated, for as long as the host stays, which may be beyond its notice.
 //! - Those inventories fence, so no removal that was decided earlier takes a copy that they count.
+//! - A copy that is to be the only one is reread first, for as long as the notice allows, since its damage may not be known yet.
 //! - Each host sends its own files, and inventories are taken meanwhile, so none waits for another's copies.
 //! - All of it follows from what the hosts report, so a new leader goes on even with the copies that are half sent.
 //! - Content that forks share travels once. Its other names become links.
@@ -12,17 +13,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Fuse, FusedFuture, join};
+use futures::future::{Fuse, FusedFuture, join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{FileId, Peer};
 
 use crate::inventory::{FailedRoutes, HostInventory, Inventory, Preferences, TIMEOUT, link_key};
 use crate::state::{Event, Leaver};
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::membership::last_copies::{Age, AtRisk, Newest, Risk, at_risk, prioritize, receivers};
+use crate::tasks::membership::last_copies::{
+    Age, AtRisk, Newest, Risk, at_risk, lone_copies, prioritize, receivers,
+};
 use crate::tasks::membership::pace::Pace;
 use crate::tasks::membership::transfers::{Parcel, Routes, Transfer, Transfers};
 use crate::tasks::term::Term;
@@ -40,6 +43,10 @@ const LISTING_DIVISOR: u32 = 3;
 const LISTING_AWAITED_MIN: Duration = Duration::from_secs(1);
 /// A host that waits only for further copies is let go this long before its notice ends.
 const TIME_TO_EXIT: Duration = Duration::from_secs(1);
+/// Rereading may take one part in so many of the time that is left. The rest is for the copies that it shows to be needed.
+const REREADING_DIVISOR: u32 = 3;
+/// It delays every restart of a stable host.
+const REREADING_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct HandOver {
@@ -53,6 +60,8 @@ struct HandOver {
     /// When the latest copy of each file ended, unless it is under way.
     attempts: BTreeMap<FileId, Option<Instant>>,
     transfers: Transfers,
+    /// For each stable host, when the copies that it will leave alone had been reread, unless that is under way.
+    rereads: BTreeMap<HostId, Option<Instant>>,
     /// Of the hosts that have last copies of saved steps.
     paces: BTreeMap<HostId, Pace>,
     /// By the name of the manifest.
@@ -72,6 +81,7 @@ struct Survey {
 /// Runs until no host waits to be let go.
 pub(crate) async fn run(term: &Arc<Term>) {
     let (mut work, mut copies) = (HandOver::default(), FuturesUnordered::new());
+    let mut rereads = FuturesUnordered::new();
     let (mut surveying, mut is_due_at) = (Box::pin(Fuse::terminated()), Instant::now());
     loop {
         if surveying.is_terminated() {
@@ -95,12 +105,17 @@ pub(crate) async fn run(term: &Arc<Term>) {
             biased;
             survey = &mut surveying => {
                 work.take_in(term, survey);
+                rereads.extend(work.begin_rereads());
                 is_due_at = is_due_at.min(Instant::now() + PAUSE_BETWEEN_INVENTORIES);
             }
             Some((number, has_worked)) = copies.next() => {
                 if work.end_copy(number, has_worked) && has_worked {
                     is_due_at = Instant::now();
                 }
+            }
+            Some(leaver) = rereads.next() => {
+                is_due_at = Instant::now();
+                work.rereads.insert(leaver, Some(is_due_at));
             }
             () = sleep(LEAVERS_POLL) => {}
         }
@@ -217,13 +232,46 @@ impl HandOver {
         }
         let is_done = |Leaver { id, ends_at, is_free, .. }: &Leaver| {
             let is_out_of_time = Instant::now() + PAUSE_BETWEEN_INVENTORIES + TIME_TO_EXIT >= *ends_at;
+            let is_reread = match self.rereads.get(id) {
+                Some(ended_at) => ended_at.is_some_and(|at| at <= inventory.begun_at),
+                None => lone_copies(&inventory, id).is_empty(),
+            };
             *is_free
+                && (is_reread || is_out_of_time)
                 && (inventory.host(id).is_some() || !has_receivers)
                 && worst_risks.get(id).is_none_or(|risk| is_out_of_time && !risk.is_of_a_last_copy())
         };
         term.handle(Event::HandedOver(self.leavers.iter().filter(|it| is_done(it)).cloned().collect()));
         self.attempts.retain(|file, ended_at| ended_at.is_none() || !inventory.sources(file).is_empty());
         (self.inventory, self.newest) = (Some(inventory.into()), newest);
+    }
+
+    /// Each gives its leaver. The next inventory shows the damage that it has found.
+    fn begin_rereads(&mut self) -> Vec<impl Future<Output = HostId> + use<>> {
+        let mut rereads = Vec::new();
+        let Some(inventory) = &self.inventory else { return rereads };
+        self.rereads.retain(|id, _| self.leavers.iter().any(|it| it.id == *id));
+        // Last copies have the disks first.
+        for Leaver { id, ends_at, .. } in self.leavers.iter().filter(|it| !self.paces.contains_key(&it.id)) {
+            let copies =
+                if self.rereads.contains_key(id) { BTreeMap::new() } else { lone_copies(inventory, id) };
+            if copies.is_empty() {
+                continue;
+            }
+            self.rereads.insert(id.clone(), None);
+            let limit = REREADING_TIME_MAX.min((*ends_at - Instant::now()) / REREADING_DIVISOR);
+            let (id, inventory) = (id.clone(), inventory.clone());
+            rereads.push(async move {
+                let reread = async |(&host, files): (&usize, &Vec<FileId>)| {
+                    for file in files {
+                        inventory.check(&inventory.hosts[host], file).await;
+                    }
+                };
+                let _ = timeout(limit, join_all(Vec::from_iter(copies.iter().map(reread)))).await;
+                id
+            });
+        }
+        rereads
     }
 
     fn set_paces<'a>(&mut self, last_copies: impl Iterator<Item = &'a Parcel>) {

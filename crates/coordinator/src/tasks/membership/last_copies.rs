@@ -143,6 +143,22 @@ pub(super) fn at_risk(
     judged.collect()
 }
 
+/// By staying host, the files of a stable `leaver` that only this host will have, with the newest of each job first. A spot host
+/// has none, since it waits for a fresh copy.
+pub(super) fn lone_copies(inventory: &Inventory, leaver: &HostId) -> BTreeMap<usize, Vec<FileId>> {
+    let mut by_host = BTreeMap::<usize, Vec<FileId>>::new();
+    let leaver = inventory.index_of(leaver).filter(|&host| !inventory.hosts[host].is_spot);
+    let Some(leaver) = leaver else { return by_host };
+    for (file, holders) in inventory.jobs.values().flatten().rev() {
+        if holders.intact.contains(&leaver)
+            && let [host] = inventory.lasting_holders(file)[..]
+        {
+            by_host.entry(host).or_default().push(file.clone());
+        }
+    }
+    by_host
+}
+
 /// A later step of a job whose record is current becomes saved only on hosts that stay, or that have a duty until it is.
 fn may_be_saved(state: &State, file: &FileId) -> bool {
     match (file.kind, state.jobs.get(&file.job)) {
