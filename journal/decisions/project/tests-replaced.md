@@ -873,7 +873,7 @@ They were then answered as follows.
 
 - The first is an expected failure again, with `take_back` and its known issue.
 - A listing of the disks at the exit showed that the bound of 40 s was wrong. The step before the saved one is handed over too, since `verify` needs it, and each of the four shards arrived once. Their bytes alone take 40 s on two links.
-  The exits took 46.0 and 46.6 s, and are now bounded by 60 s, which one repeated shard would pass.
+  The exits took 46.0 and 46.6 s, and are now bounded by 60 s, which one repeated shard would exceed.
 - Only rounds in which ada is served count, and the first test of the archive waits for three indices.
 - An earlier step in the archive would not have helped the second, since a leader's first check then copies the job anyway. It now demands the index as soon as that check has ended, which is at once if no step is due.
 
@@ -904,3 +904,24 @@ and nothing is retried. With stubs for the 20 steps, a failure of any one, in a 
 - One objection stood. If bash has job control on, `setsid` forks and returns at once, and every step passes. `setsid --wait` cured that with the stubs.
 - `faults` and `audit` have six cores to themselves, so they no longer meet the chance load of other tests. Their own load is unchanged.
 - On 32 cores, the cases of the known issues get six in place of eight, since they take a quarter of what is left.
+
+## Later changes for 0.2.0
+
+A second independent reviewer, a model, who wrote none of them, read the changes to tests from `b2bb9b3e` to `6dcae936`, commit by commit. It built nothing and ran no test, so all measurements are the authors'.
+These **objections stood** at that commit.
+
+| Test | Its weakness | What would be as strict |
+|---|---|---|
+| `the_chunks_that_a_leaver_did_not_hold_stay_on_their_disks` is half of `replacing_a_host_sends_only_its_own_copies_and_each_of_them_once` in `fbd7cd43`. | That half has the same seeds, job and limits. The other half was not wrong, and was left out because [it fails](../saving/what-a-change-moves.md#restoring-it). Nothing now bounds how often the leaver's own chunks travel. | The other half, with its limits of 1 and 2, as an expected failure with a known issue. |
+| The variant without a log of `a_job_goes_on_in_the_admitted_room_however_often_all_spot_hosts_are_lost` became the expected failure `a_job_without_a_log_goes_on_in_the_admitted_room`. | The room, faults and limit are the same, and the fault is disclosed. But the test was right, and [no fix was tried](../../bugs/saving/restarts-outgrew-the-admitted-room.md). It now ends at the first stand, so later losses go unchecked. Its new bound of 20 generations also fails with "it stood", so the mark does not show which of the two faults is there. | A fix, and the variant as a plain test again. Until then, the time is asserted after all five losses, and the bound on restarts has its own message and test. |
+
+All others are **as strict.**
+
+| Change | Why it is accepted |
+|---|---|
+| The answers to the five objections above | The notice that just fits is again kept to the second, and expected to lose the job. Ada must be served three times. Both tests of the archive again need a kept step to cause a copy, and `setsid` waits. |
+| The bound of 60 s on the exits after a notice that is far too short | The first bound was wrong, since the bytes alone take its 40 s. The new one catches a whole repeated shard, but not a repeat that is given up within about 13 s. |
+| `a_host_that_has_paused_gets_its_place_back_from_a_refused_namesake` shares its setup with a new test. | Its scene, waits and assertions are the same. |
+| `on_a_job` in `stable_copies.rs` passes `save.snapshot_every` on. | The old test was wrong, since its third variant kept no log and so repeated the second. |
+| `checking_every_unit_finds_a_bias_that_is_always_wrong` and `a_copy_whose_damage_nobody_has_found_lets_no_host_leave` lost their marks. | Their bodies are the same. The first passes by a message's checksum, and a new test covers the correction itself. |
+| Tests in `watch.rs`, `transfers.rs`, `spread_plan.rs`, `gradient_log.rs`, `rules.rs` and `test_data.py`, and the list of messages | They share setup, follow a new field, gain an assertion or are only formatted. |
