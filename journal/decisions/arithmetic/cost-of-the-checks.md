@@ -17,8 +17,22 @@ The programs empty each other's caches, and the fastest ends first, so the ratio
 | ocean, with one layer and 16 experts | 1.53, 1.36, 1.33 | 1.29, 1.23 |
 | abyss: one layer, 6 routed and 2 shared experts, top-4, one step of 8,192 tokens | 1.31, 1.41 | 1.30 |
 
-**We have no figure for release builds on idle cores.** We tried once, and our limit of 120 s ended all three runs of the new program and one of the old.
+Our first attempt with release builds on idle cores failed, since our limit of 120 s ended all three runs of the new program and one of the old.
 The old one's other two took 115 s, most of it for a larger slice of abyss.
+
+## Release builds on idle cores
+
+`79db17ff` and `6dcae936` took turns on 32 idle cores of an AMD EPYC of family 25. Four jobs ran side by side with `trimtab run`, each on eight cores, with 4,096 words and `eval.tokens = 8192`.
+The figures are tokens a second from the first saved step to the last. Every job had one digest in all six runs.
+
+| Job | `79db17ff` | `6dcae936` | Ratio, by round |
+|---|---|---|---|
+| tide: eight hosts of one thread, 20 steps | 100,317; 96,761; 101,449 | 73,269; 76,386; 69,420 | 0.73, 0.79, 0.68 |
+| reef: one host, 8 steps of 32,768 tokens | 4,087; 4,112; 4,299 | 3,100; 3,292; 3,020 | 0.76, 0.80, 0.70 |
+| ocean with 2 layers and 64 experts, likewise | 6,564; 6,417; 7,081 | 5,161; 5,925; 5,028 | 0.79, 0.92, 0.71 |
+| One layer of abyss with 16 routed experts, 3 steps of 24,576 | 1,360; 1,367; 1,368 | 1,094; 1,123; 1,023 | 0.80, 0.82, 0.75 |
+
+Twice the speed of `79db17ff` therefore needs 2.5 times that of this commit. The two builds took 238 and 231 s.
 
 ## What each change gains
 

@@ -33,6 +33,22 @@ No test's limit, timing, workload or seed has changed. The tests of Ray took tur
 - pip's and clippy's folders compile the dependencies again, on cores that were idle then.
 - nextest ends a test after 45 minutes, so that a hang has a name.
 
+## The first whole runs
+
+**The aim of 20 minutes is missed.** These are seconds from the start on 32 cores, with a cold build and warm Python packages.
+
+| Step | `b2bb9b3e`, beside other work at a load of 100 to 276 | `6dcae936`, on a machine that was idle after the first minutes |
+|---|---|---|
+| The programs are built. | 247 | 317 |
+| The wheel and the tests' programs are built. | 813 | 618 |
+| `faults` has passed. | 932 | 970 |
+| The Python tests have passed. | 2,224 | A third had passed after 1,140. |
+
+- In the first run all 1,320 Rust tests outside the simulator and all Python tests passed under that load. We ended the simulator's step by hand, to free the cores.
+- The second half of the build leaves most cores idle, at a load of 12. The tests that follow then overload them, at 160 to 220. Starting each test program as soon as it is built would even that out.
+- The programs took longer on the quieter machine. We suspect [the compilation of `trimtab-numerics`](../arithmetic/cost-of-the-checks.md#what-remains-and-its-floor), and have not timed it.
+- The simulator's 480 tests take 177 s on 20 cores by themselves. Two of them failed on commits whose authors had run them only before a rebase, since any change shifts their draws.
+
 ## Rejected
 
 - **One build for pip too.** It would give the shipped program the tests' features, or leave the packaging untested.

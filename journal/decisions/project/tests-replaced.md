@@ -925,3 +925,5 @@ All others are **as strict.**
 | `on_a_job` in `stable_copies.rs` passes `save.snapshot_every` on. | The old test was wrong, since its third variant kept no log and so repeated the second. |
 | `checking_every_unit_finds_a_bias_that_is_always_wrong` and `a_copy_whose_damage_nobody_has_found_lets_no_host_leave` lost their marks. | Their bodies are the same. The first passes by a message's checksum, and a new test covers the correction itself. |
 | Tests in `watch.rs`, `transfers.rs`, `spread_plan.rs`, `gradient_log.rs`, `rules.rs` and `test_data.py`, and the list of messages | They share setup, follow a new field, gain an assertion or are only formatted. |
+
+Neither objection has been met yet. The whole test of a replaced host is in `fbd7cd43`, and both faults are in the README.
