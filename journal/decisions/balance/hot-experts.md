@@ -56,7 +56,7 @@ That limit is no longer needed. [Each host now has a ceiling](../../bugs/balance
 
 ## Why it was not restored
 
-The branch `lend-once` has the change on the code of 0.2.0, on top of [overlapping microbatches](../step/overlapping-microbatches.md) and with `bench/hot_experts.py`. Whole layers would not make it useless, since jobs of one stage and wide stages from trained weights would still spill.
+[A patch](hot-experts.patch) has the change on the code of 0.2.0, on top of [overlapping microbatches](../step/overlapping-microbatches.md) and with `bench/hot_experts.py`. Whole layers would not make it useless, since jobs of one stage and wide stages from trained weights would still spill.
 It stays out for three reasons.
 
 **It showed no gain this time.** Release builds ran the job with top 4 of 24 and two layers, on eight hosts with links of 40 MB/s, beside three other rigs. Each figure is the mean of three steps, and the digests were equal. A time limit lost the output of a third round.

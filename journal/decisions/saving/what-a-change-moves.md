@@ -92,3 +92,5 @@ Changes 2 to 4 were fitted to the later code too, but are not ready.
 - Repairs of 7 to 8 GiB looked like growth. Those hosts were partners of stable hosts, and had held twice as much from the start.
 - We looked for whole states in a generation's first save. Most of the waste was in the eight saves after it.
 - Our first benchmark counted windows of one long job. Their ends fell inside steps, which moved its figures by up to three shares.
+
+The changes that are not restored are kept as patches, in this order: [hurried saves](hurried-saves.patch), [early replays](early-replays.patch) and [the aims of repair](repair-aims.patch).

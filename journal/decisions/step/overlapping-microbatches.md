@@ -52,7 +52,7 @@ Against the release build of `14289529`, one round of five steps gave 10.4 s for
 
 ## Why it was not restored
 
-The branch `overlap` has the change on the code of 0.2.0, with its wider lanes. A pipeline of whole layers would not replace it, since it serves only groups of one stage.
+[A patch](overlapping-microbatches.patch) has the change on the code of 0.2.0, with its wider lanes. A pipeline of whole layers would not replace it, since it serves only groups of one stage.
 The planner's estimate of memory does not change, so a saved job is admitted on the hosts that it had.
 
 Release builds took turns on eight hosts, beside three other rigs, with four timed steps each. A time limit left only one whole pair of each case. All digests were equal.
