@@ -39,3 +39,4 @@
 | [loss-spikes](loss-spikes.md) | Rank 0 finds spikes, and saved steps are deleted late in case of one. Outliers are judged by the median. |
 | [performance-of-the-streaming-step](performance-of-the-streaming-step.md) | Every timing before pipelines, by round and by commit. |
 | [the-target-on-machines](the-target-on-machines.md) | abyss, ocean, spot machines and 1,000 hosts on VMs, and why the order of a pipeline's tasks matters little. |
+| [where-the-time-goes](where-the-time-goes.md) | A step of abyss on 128 machines beside its limit, by phase and by what the hosts waited for. |
