@@ -34,6 +34,21 @@ pub struct Batches {
     seed: u64,
 }
 
+fn sequences_in_pass(data: &Dataset, source: usize, packed: Option<&PackedSource>, seq_len: usize) -> u64 {
+    packed.map_or_else(|| data.train_tokens(source) / seq_len as u64, PackedSource::train_sequences).max(1)
+}
+
+impl DataConfig {
+    /// The sequences in one pass over each source that is trained on.
+    pub fn sequences_in_epoch(&self, data: &Dataset, seq_len: usize) -> Result<u64, DataError> {
+        let sources = self.packed_sources(data, seq_len)?.into_iter().zip(data.source_names()).enumerate();
+        let trained = sources.filter(|(_, (_, name))| self.draws_on(name));
+        Ok(trained
+            .map(|(source, (packed, _))| sequences_in_pass(data, source, packed.as_deref(), seq_len))
+            .sum())
+    }
+}
+
 impl Batches {
     /// Fails if the mixture names a source that the data set lacks, or one that has no sequence to give.
     pub fn new(
@@ -101,8 +116,7 @@ impl Batches {
     }
 
     pub(crate) fn sequences_in_pass(&self, source: usize) -> u64 {
-        let in_stream = || self.data.train_tokens(source) / self.seq_len as u64;
-        self.packed[source].as_ref().map_or_else(in_stream, |packed| packed.train_sequences()).max(1)
+        sequences_in_pass(&self.data, source, self.packed[source].as_deref(), self.seq_len)
     }
 
     /// Sources are scattered through the batch, so that no routing round, partition or host sees only one.

@@ -18,11 +18,13 @@ use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
+use crate::DataError;
 use crate::mounts::within_time;
-use crate::s3::{S3File, canonical_s3_url, is_s3};
+use crate::s3::{Bucket, S3File, canonical_s3_url, is_s3};
 
 /// As in Linux.
 const LINKS_MAX: usize = 40;
+const LISTED_NAMES_MAX: usize = 256;
 const PATH_BYTES_MAX: usize = 4096;
 const HANDLE_FLAGS: OFlags = OFlags::PATH.union(OFlags::NOFOLLOW).union(OFlags::CLOEXEC);
 /// Where earlier versions exported users' weights for `init.job`. Only the pool's own account can read it.
@@ -102,6 +104,23 @@ impl Opener {
     pub fn open_s3(&self, url: &Path) -> io::Result<S3File> {
         let url = canonical_s3_url(url).filter(|url| self.0.as_ref().is_none_or(|it| it.allows(url)));
         S3File::open(&url.ok_or_else(missing)?)
+    }
+
+    /// The first names in a folder, which may be on S3. There are none if it is missing or may not be listed.
+    pub fn names_in(&self, folder: &Path) -> Result<Vec<String>, DataError> {
+        let allows = |real: &Path| self.0.as_ref().is_none_or(|it| it.allows(real));
+        if is_s3(folder) {
+            let Some(url) = canonical_s3_url(folder).filter(|url| allows(url)) else { return Ok(Vec::new()) };
+            let (bucket, prefix) = Bucket::at(&url, Bucket::FIRST_CONTACT_TIMEOUT)?;
+            let objects = bucket.list_first(&prefix, LISTED_NAMES_MAX);
+            let objects =
+                objects.or_else(|error| if error.is_outage() { Err(error) } else { Ok(Vec::new()) })?;
+            return Ok(objects.iter().filter_map(|it| it.location.filename().map(String::from)).collect());
+        }
+        let handle = follow_links(folder).and_then(|real| open_without_links(&real).ok());
+        let handle = handle.filter(|it| fs::read_link(name_of(it)).is_ok_and(|real| allows(&real)));
+        let entries = handle.iter().flat_map(|it| fs::read_dir(name_of(it))).flatten().flatten();
+        Ok(entries.take(LISTED_NAMES_MAX).filter_map(|it| it.file_name().into_string().ok()).collect())
     }
 
     pub(crate) fn is_file(&self, path: &Path) -> bool {

@@ -22,6 +22,7 @@ const CHANGEABLE: &[&str] = &[
     "optimizer",
     "model.seq_len",
     "model.rope_theta",
+    "model.rope_scaling",
     "model.document_mask",
     "model.end_of_text",
     "data.mixture",
@@ -86,6 +87,9 @@ impl JobSpec {
     pub(crate) fn to_current_table(&self) -> Table {
         let mut table = Table::try_from(self).expect("a spec holds only values that TOML has");
         self.rules.write_keys(&mut table);
+        if self.epochs.is_some() {
+            table.remove("steps");
+        }
         table
     }
 
@@ -205,12 +209,19 @@ impl Job {
             spec.save.copies = 2;
         }
 
-        if spec.model.rope_theta != parent.model.rope_theta {
-            if self.runs_code() {
-                let problem = "is for the built-in model, and a fork cannot change model.args; start a new job from an export";
-                return Err(JobError::key("model.rope_theta", problem).into());
-            }
-            spec.base.iter_mut().for_each(|base| base.set_rope_theta(spec.model.rope_theta));
+        let (old, new) = (&parent.model, &spec.model);
+        let (has_new_theta, has_new_scaling) =
+            (new.rope_theta != old.rope_theta, new.rope_scaling != old.rope_scaling);
+        if self.runs_code() && (has_new_theta || has_new_scaling) {
+            let key = if has_new_theta { "model.rope_theta" } else { "model.rope_scaling" };
+            let problem = "is for the built-in model, and a fork cannot change model.args; start a new job from an export";
+            return Err(JobError::key(key, problem).into());
+        }
+        if let Some(base) = spec.base.as_mut().filter(|_| has_new_theta) {
+            base.set_rope_theta(new.rope_theta);
+        }
+        if let Some(base) = spec.base.as_mut().filter(|_| has_new_scaling) {
+            base.set_rope_scaling(old.rope_scaling, new.rope_scaling, new.seq_len);
         }
 
         let data = Arc::new(open_data("data.path", &spec.data.path)?);

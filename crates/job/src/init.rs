@@ -9,10 +9,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use toml::Value;
+use trimtab_data::pretrained::TEMPLATES_FOLDER;
 use trimtab_data::{DataRoots, Dataset, Opener, canonical_s3_url, is_s3};
 use trimtab_model::ModelConfig;
+use trimtab_model::hugging_face::plain_config;
 use trimtab_model::weights::{
-    AdaptedFolder, BaseModel, FolderFile, ModelFolder, OpenFile, TensorList, with_twin_experts,
+    AdaptedFolder, BaseModel, FolderFile, ModelFolder, OpenFile, TensorList, UntrainedFile, with_twin_experts,
 };
 
 use crate::earlier_exports::ExportChanges;
@@ -48,9 +50,17 @@ impl JobSpec {
                 &init.path,
                 data.special_tokens().chat_template.is_some(),
                 init_tokenizer::pads_left(&folder)?,
+                &data.opener().names_in(&init.path.join(TEMPLATES_FOLDER))?,
             )?;
+            let config = folder.config()?;
+            let untrained = self.untrained_in(&init.path, &config, data)?;
+            // Earlier releases cannot read such a folder, and know that of a job with side files.
+            if untrained.is_some() || plain_config(config.clone()) != config {
+                base.note_untrained(untrained, &init.path)?;
+            }
             let (path, rope_theta) = (init.path.clone(), self.model.rope_theta);
-            base.adapted = self.lora.is_some().then_some(AdaptedFolder { path, rope_theta });
+            base.adapted =
+                self.lora.is_some().then_some(AdaptedFolder { path, rope_theta, rope_scaling: None });
             self.base = Some(base);
             (init, self.frozen_weights_that_need_f32(&folder, data.vocab())?)
         };
@@ -59,6 +69,27 @@ impl JobSpec {
             self.model.frozen_in_f32.filter(|it| *it != usual.unwrap_or_default()).or(usual);
         self.init = Some(init);
         Ok(())
+    }
+
+    /// The tensors of the folder at `path` that are not trained, unless exports are of another class than its `config` names.
+    fn untrained_in(
+        &self,
+        path: &Path,
+        config: &serde_json::Value,
+        data: &Dataset,
+    ) -> Result<Option<UntrainedFile>, JobError> {
+        let class = &plain_config(config.clone())["model_type"];
+        if self.own_model()?.is_some_and(|model| model.config()["model_type"] != *class) {
+            return Ok(None);
+        }
+        let folder = ModelFolder::open_with(path, open_file(data.opener()))?;
+        Ok(UntrainedFile::of(folder, &self.names_of_tensors(data.vocab())?)?)
+    }
+
+    fn names_of_tensors(&self, vocab: usize) -> Result<BTreeSet<String>, JobError> {
+        let mut names = BTreeSet::from_iter(self.tensors(vocab)?.into_iter().map(|(name, _)| name));
+        names.extend(self.own_model()?.iter().flat_map(|model| model.other_names()).cloned());
+        Ok(names)
     }
 
     /// The tensors that the job takes from `folder`.
@@ -118,9 +149,23 @@ impl Job {
         Ok(completed.as_ref().unwrap_or(self).base_model(roots).side_file(name, &open)?)
     }
 
+    /// The file of its base model's untrained tensors, if that had any, and the hash that it must have.
+    pub fn untrained(&self, roots: &DataRoots) -> Result<Option<(UntrainedFile, String)>, JobError> {
+        let Some(base) = &self.spec.base else { return Ok(None) };
+        Ok(base.untrained(&self.spec.names_of_tensors(self.vocab)?, open_file(&self.opener(roots)))?)
+    }
+
     fn read_base(&self, folder: &ModelFolder, roots: &DataRoots) -> Option<BaseModel> {
         let has_template = self.open_data(roots).is_ok_and(|it| it.special_tokens().chat_template.is_some());
-        BaseModel::read(folder, folder.path(), has_template, init_tokenizer::pads_left(folder).ok()?).ok()
+        let templates = self.opener(roots).names_in(&folder.path().join(TEMPLATES_FOLDER)).ok()?;
+        BaseModel::read(
+            folder,
+            folder.path(),
+            has_template,
+            init_tokenizer::pads_left(folder).ok()?,
+            &templates,
+        )
+        .ok()
     }
 }
 
@@ -134,7 +179,8 @@ impl InitConfig {
     ) -> Result<ModelFolder, JobError> {
         let open = || ModelFolder::open_with(&self.path, open_file(opener));
         if spec.torch.is_some() {
-            return Ok(open()?);
+            let (folder, model) = (open()?, spec.own_model()?.filter(|model| model.has_class()));
+            return Ok(model.iter().fold(folder, ModelFolder::into_names_of));
         }
         let (theirs, their_vocab) = ModelFolder::read_config_with(&self.path, &open_file(opener))?;
         if theirs.experts == 2

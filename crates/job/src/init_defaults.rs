@@ -90,6 +90,8 @@ pub(crate) fn built_in_keys(config: &Json) -> Result<Table, JobError> {
 /// The keys with which the PyTorch engine builds the class that `config` names.
 fn stock_keys(config: Json) -> Result<Table, JobError> {
     check_needs_no_code(&config).map_err(|problem| JobError::key("init.path", problem))?;
+    hugging_face::check_quantization(&config)
+        .map_err(|error| JobError::key("init.path", format!("cannot be used: {error}")))?;
     let vocab = [&config, &config["text_config"]].into_iter().find_map(|keys| keys["vocab_size"].as_i64());
     let args = Table::from_iter([("config_json".into(), stock_config(config).into())]);
     let keys = [("code".into(), STOCK_CODE.into()), ("args".into(), args.into())];

@@ -43,6 +43,7 @@ impl Job {
         spec.data.path = data.path().to_owned();
         spec.validate()?;
         spec.bind_data(data, earlier)?;
+        spec.settle_epochs(data)?;
         spec.check_probed(data.vocab())?;
         spec.check_model_size(data.vocab())?;
         spec.own_model()?;

@@ -12,6 +12,7 @@
 mod batch_layout;
 mod data_keys;
 mod earlier_exports;
+mod epochs;
 mod error;
 mod eval_sets;
 pub mod export;

@@ -108,6 +108,7 @@ impl JobSpec {
         self.data.validate()?;
         check_name("name", &self.name)?;
         self.check_sweep()?;
+        self.check_epochs()?;
         within("steps", self.steps, 1..=STEPS_MAX)?;
         // `trimtab run --hosts 1` has nowhere to put a second copy.
         let copies_min = if self.hosts == Some(1) { 1 } else { 2 };

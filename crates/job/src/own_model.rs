@@ -84,12 +84,40 @@ impl JobSpec {
         }
         let found = probe(&self.torch_job(vocab));
         let Report { layers, hidden, experts, top_k, probe } =
-            found.map_err(|error| JobError::key("model.code", format!("cannot be trained: {error}")))?;
+            found.map_err(|error| self.refusal_for(&error.to_string()))?;
         // One head and the sigmoid gate pass the built-in model's checks at every width.
         let (heads, gate) = (1, Gate::Sigmoid);
         self.model = ModelConfig { layers, hidden, experts, top_k, heads, gate, ..own };
         self.torch.get_or_insert_default().probe = Some(probe);
         self.validate()
+    }
+
+    /// For a model whose trial has failed. A traceback helps only those who have written its code.
+    fn refusal_for(&self, failure: &str) -> JobError {
+        if self.init.is_none() || self.model.code.as_deref() != Some(STOCK_CODE.as_ref()) {
+            return JobError::key("model.code", format!("cannot be trained: {failure}"));
+        }
+        let after_frames = failure.rsplit_once("\n  File \"").map(|(_, rest)| rest.lines().skip(1));
+        let exception = after_frames.and_then(|mut lines| lines.find(|it| !it.starts_with(' ')));
+        let reason = match exception {
+            None => failure.to_owned(),
+            Some(line) if line.starts_with("ModuleNotFoundError") => {
+                format!("{line:.300}; install torch and transformers for the python3 on your PATH")
+            }
+            Some(line) if line.contains("for this kind of AutoModel") => {
+                "transformers has no causal language model for its model_type; choose another model"
+                    .to_owned()
+            }
+            Some(line) if line.contains("does not recognize this architecture") => {
+                "transformers does not know its model_type; upgrade transformers, or choose another model"
+                    .to_owned()
+            }
+            Some(line) => format!("{line:.300}"),
+        };
+        JobError::key(
+            "init.path",
+            format!("holds a model for the PyTorch engine, and it cannot be trained: {reason}"),
+        )
     }
 
     /// Gives a new job with [`Rule::TinyGradients`] the [`Probe::aligned_chunks`], if its trial has offered any. Saved

@@ -26,6 +26,8 @@ pub struct JobSpec {
     pub seed: u64,
     /// The last step. Steps count from 1.
     pub steps: u64,
+    /// In a job file, passes over the data in place of `steps`. Binding turns it into those.
+    pub epochs: Option<f64>,
     /// Tokens in the global batch: a multiple of `model.seq_len`.
     pub tokens_per_step: TokensPerStep,
     /// Hosts wanted; without it, whoever starts the job chooses. Never changes the result.
@@ -140,8 +142,10 @@ impl JobSpec {
 
     /// The first protocol whose processes can read all its keys, unless those of protocol 14 can.
     pub fn protocol_needed(&self) -> Option<u32> {
-        let has_keys_of_protocol_16 =
-            self.data.doubt.is_some() || self.base.as_ref().is_some_and(BaseModel::has_side_files);
+        let has_keys_of_protocol_16 = self.data.doubt.is_some()
+            || self.base.as_ref().is_some_and(BaseModel::has_side_files)
+            || self.base.iter().flat_map(|base| &base.adapted).any(|it| it.rope_scaling.is_some())
+            || self.model.family == Some(Family::Glm4MoeLite);
         let of_keys = has_keys_of_protocol_16.then_some(16).or(self.has_keys_of_protocol_15().then_some(15));
         of_keys.max(self.rules.protocol_needed().filter(|&protocol| protocol > 14))
     }

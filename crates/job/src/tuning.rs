@@ -59,7 +59,7 @@ impl JobSpec {
             return Ok(());
         }
         let problem = "is for the families of the built-in engine, and this model runs in the PyTorch engine: leave it out, \
-                       and set requires_grad or add adapters in a model.py of your own";
+                       or set requires_grad in a model.py of your own";
         Err(JobError::key(key, problem))
     }
 }
@@ -79,6 +79,14 @@ impl Job {
                 (_, None) => ("init", "is not set, so no folder has the model that the adapters belong to"),
                 (_, Some(base)) if base.rope_theta != self.spec.model.rope_theta => {
                     ("model.rope_theta", "has changed, and an adapter has no place for that")
+                }
+                (_, Some(base))
+                    if base
+                        .rope_scaling
+                        .as_ref()
+                        .is_some_and(|it| it != self.spec.model.rope_scaling.as_slice()) =>
+                {
+                    ("model.rope_scaling", "has changed, and an adapter has no place for that")
                 }
                 _ if self.spec.balance.moves_bias() => {
                     ("balance.controller", "has changed the routers' bias, for which an adapter has no place")

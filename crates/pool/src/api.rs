@@ -442,6 +442,8 @@ pub struct DropsQuery {
 pub const EXPORTED_STEP_HEADER: &str = "trimtab-step";
 /// Comes with adapters that belong to their folder's weights only after those are rounded to bfloat16, and names one such weight.
 pub const ROUNDED_BASE_HEADER: &str = "trimtab-rounded-base";
+/// Comes with `untrained.safetensors`. If the file has another hash, the folder that it is made from has changed.
+pub const EXPECTED_HASH_HEADER: &str = "trimtab-blake3";
 
 /// Which step to export, and how.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
@@ -453,6 +455,9 @@ pub struct ExportQuery {
     #[serde(default)]
     #[param(value_type = Option<String>)]
     pub dtype: trimtab_model::weights::ExportDtype,
+    /// Whether `config.json` is for weights that the tensors of `untrained.safetensors` have been added to.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub with_untrained: bool,
 }
 
 /// Dropped assignments.

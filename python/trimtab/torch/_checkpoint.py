@@ -37,16 +37,40 @@ def describe_checkpoint(model: Model) -> dict[str, Any]:
         return _tensors(model, lambda tensors: tensors) | {"config": _config(model, {})}
     from transformers.core_model_loading import revert_weight_conversion
 
+    whole = _config_around(model, module)
+
+    def saved(tensors: dict[str, Tensor]) -> dict[str, Tensor]:
+        tensors = revert_weight_conversion(module, tensors)
+        prefix = "model.language_model." if whole else "model."
+        return {re.sub(r"^model\.", prefix, name): it for name, it in tensors.items()}
+
     try:
-        tensors = _tensors(model, lambda tensors: revert_weight_conversion(module, tensors))
+        tensors = _tensors(model, saved)
     except _Rearranged:
-        tensors = _tensors(model, lambda tensors: tensors) | {"is_saved_rearranged": True}
+        tensors, whole = _tensors(model, lambda tensors: tensors) | {"is_saved_rearranged": True}, {}
     config = json.loads(module.config.to_json_string()) | {"architectures": [type(module).__name__]}
+    if whole:
+        text = {key: it for key, it in config.items() if key != "architectures"} | {"dtype": "float32"}
+        return tensors | {"config": _config(model, whole | {"text_config": text, "dtype": "float32"})}
     return tensors | {
         "config": _config(model, config | {"dtype": "float32"}),
         "config_defaults": _encoded(_defaults(module.config)),
         "config_aliases": module.config.attribute_map,
     }
+
+
+def _config_around(model: Model, module: Any) -> dict[str, Any]:
+    """The `config.json` of a folder with more than text, if `module` was built as its `model.language_model`."""
+    from transformers.conversion_mapping import get_model_conversion_mapping
+
+    try:
+        whole: dict[str, Any] = json.loads(model.args["config_json"])
+    except (KeyError, TypeError, ValueError):
+        return {}
+    if not isinstance(whole, dict) or "text_config" not in whole or hasattr(module.config, "text_config"):
+        return {}
+    conversions = get_model_conversion_mapping(module, add_legacy=False)
+    return whole if any(getattr(it, "prefix_to_remove", "") == "language_model" for it in conversions) else {}
 
 
 def _config(model: Model, config: dict[str, Any]) -> dict[str, Any]:

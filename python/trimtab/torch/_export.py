@@ -6,6 +6,7 @@ import contextlib
 import json
 from collections.abc import Iterable
 from pathlib import Path
+from typing import Any
 
 import torch
 from torch import Tensor, nn
@@ -15,6 +16,7 @@ from ._checkpoint import decode_args, describe_checkpoint
 from ._code import keep_files_with, noting_relative_files, run_in
 from ._layers import StackedLayer
 from ._model import Model
+from ._pretrained import files_by_tensor
 from ._retry import choose_with_bias_at_any_call
 from ._unsaved import differing
 
@@ -59,25 +61,33 @@ def from_pretrained(folder: str | Path) -> nn.Module:
     checkpoint = describe_checkpoint(model)
     for weight in model.recipes:
         weight.data = torch.empty(weight.shape)
-    with safe_open(folder / "model.safetensors", "pt") as file:
-        _fill(model.dense.values(), (file.get_tensor(it["name"]) for it in checkpoint["dense"]))
+    with contextlib.ExitStack() as stack:
+        paths = files_by_tensor(str(folder), None)
+        if not paths:
+            raise FileNotFoundError(f"{folder} has no model.safetensors, and no index of shards")
+        shards = {it: stack.enter_context(safe_open(it, "pt")) for it in set(paths.values())}
+
+        def read(name: str) -> Any:
+            return shards[paths[name]].get_tensor(name)
+
+        _fill(model.dense.values(), (read(it["name"]) for it in checkpoint["dense"]))
         for layer, described in zip(model.layers, checkpoint["layers"]):
             bias_name = described["bias"]["name"]
             if layer.bias is not None:
-                _fill([layer.bias], [file.get_tensor(bias_name)])
+                _fill([layer.bias], [read(bias_name)])
             # There is none if the routers have absorbed it.
-            elif isinstance(layer, StackedLayer) and bias_name in file.keys():
+            elif isinstance(layer, StackedLayer) and bias_name in paths:
                 router = model.module.get_submodule(layer.top_ks[0].router)
                 if getattr(router.forward, "__module__", "").startswith("transformers."):
-                    layer.choose_with_bias(file.get_tensor(bias_name))
+                    layer.choose_with_bias(read(bias_name))
                 else:
-                    choose_with_bias_at_any_call(model.module, layer, file.get_tensor(bias_name))
+                    choose_with_bias_at_any_call(model.module, layer, read(bias_name))
             names = [it["name"] for it in described["expert"]]
             for number in range(layer.count):
                 tensors = [
-                    file.get_tensor(name.replace("{expert}", str(number)))
+                    read(name.replace("{expert}", str(number)))
                     if "{expert}" in name
-                    else file.get_slice(name)[number]
+                    else shards[paths[name]].get_slice(name)[number]
                     for name in names
                 ]
                 _fill((it.part_of(it.source.detach()) for it in layer.weights(number)), tensors)

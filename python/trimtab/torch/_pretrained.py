@@ -32,7 +32,7 @@ def saved_states(
     It includes the class's own bias, as `OWN_BIAS`, because a class may change that when it is loaded.
     """
     source = checkpoint or next(filter(None, (getattr(it, "name_or_path", "") for it in model.modules())), "")
-    files = _files_by_tensor(str(source), getattr(getattr(model, "config", None), "_commit_hash", None))
+    files = files_by_tensor(str(source), getattr(getattr(model, "config", None), "_commit_hash", None))
     saved_paths = sorted({name.rpartition(".steering.")[0] for name in files if ".steering." in name})
     if checkpoint and not saved_paths:
         raise ValueError(f"{checkpoint} has no safetensors file with a steered router's bias")
@@ -70,7 +70,7 @@ def saved_states(
     return states
 
 
-def _files_by_tensor(source: str, revision: str | None) -> dict[str, Path]:
+def files_by_tensor(source: str, revision: str | None) -> dict[str, Path]:
     if not source:
         return {}
     from safetensors import safe_open

@@ -9,22 +9,19 @@ use crate::{Family, Gate, ModelConfig};
 pub(super) static CLASS: Class = Class {
     model_type: "deepseek_v3",
     architecture: "DeepseekV3ForCausalLM",
-    layers: Layers {
-        gate: Gate::Sigmoid,
-        interleaves_rope: true,
-        has_latent_attention: true,
-        ..Layers::USUAL
-    },
+    layers: LAYERS,
     keys: Keys { experts: &["n_routed_experts", "num_local_experts"], norm_eps: 1e-6, ..Keys::USUAL },
     tensors: TENSORS,
     read,
     write,
 };
 
+pub(super) const LAYERS: Layers =
+    Layers { gate: Gate::Sigmoid, interleaves_rope: true, has_latent_attention: true, ..Layers::USUAL };
 pub(super) const TENSORS: Tensors =
     Tensors { bias: Some(("gate.e_score_correction_bias", &[])), keeps_empty: true, ..Tensors::USUAL };
 
-fn read(json: &mut ConfigReader, config: &mut ModelConfig) -> Result<(), Unsupported> {
+pub(super) fn read(json: &mut ConfigReader, config: &mut ModelConfig) -> Result<(), Unsupported> {
     let rotary_dim = json.size("qk_rope_head_dim")?;
     let head_dim = json.size("qk_nope_head_dim")? + rotary_dim;
     (config.head_dim, config.rotary_dim) = (Some(head_dim), Some(rotary_dim));
@@ -45,8 +42,11 @@ fn read(json: &mut ConfigReader, config: &mut ModelConfig) -> Result<(), Unsuppo
 }
 
 pub(super) fn read_experts(json: &mut ConfigReader, config: &mut ModelConfig) -> Result<(), Unsupported> {
-    let (dense_layers, groups, top_groups, scaling) =
-        if config.family() == Family::DeepseekV3 { (3, 8, 4, 2.5) } else { (1, 1, 1, 1.0) };
+    let (dense_layers, groups, top_groups, scaling) = match config.family() {
+        Family::DeepseekV3 => (3, 8, 4, 2.5),
+        Family::Glm4MoeLite => (1, 1, 1, 1.8),
+        _ => (1, 1, 1, 1.0),
+    };
     config.shared_experts = json.size("n_shared_experts")?;
     config.dense_layers = json.size_or("first_k_dense_replace", dense_layers)?;
     config.expert_groups = json.size_or("n_group", groups)?;
@@ -56,7 +56,7 @@ pub(super) fn read_experts(json: &mut ConfigReader, config: &mut ModelConfig) ->
     Ok(())
 }
 
-fn write(config: &ModelConfig) -> Value {
+pub(super) fn write(config: &ModelConfig) -> Value {
     let attention = json!({
         "num_key_value_heads": config.heads,
         "head_dim": config.rotary_dim(),

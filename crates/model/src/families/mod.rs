@@ -8,6 +8,7 @@
 mod deepseek_v3;
 mod ernie4_5_moe;
 mod glm4_moe;
+mod glm4_moe_lite;
 mod granitemoe;
 mod mixtral;
 mod olmoe;
@@ -39,11 +40,13 @@ pub enum Family {
     GraniteMoe,
     /// DeepSeek-V3, and the models that share its class.
     DeepseekV3,
+    /// GLM-4.7-Flash.
+    Glm4MoeLite,
 }
 
 impl Family {
     /// Every family.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Ernie45Moe,
         Self::Glm4Moe,
         Self::Qwen3Moe,
@@ -51,6 +54,7 @@ impl Family {
         Self::Mixtral,
         Self::GraniteMoe,
         Self::DeepseekV3,
+        Self::Glm4MoeLite,
     ];
 
     /// The family of a model that names none.
@@ -63,6 +67,8 @@ impl Family {
 
     /// The family with this `model_type`.
     pub fn named(name: &str) -> Option<Self> {
+        // Kimi K2 was published with DeepSeek-V3's class, and transformers has no other for it.
+        let name = if name == "kimi_k2" { Self::DeepseekV3.name() } else { name };
         Self::ALL.into_iter().find(|family| family.name() == name)
     }
 
@@ -80,6 +86,7 @@ impl Family {
             Self::Mixtral => &mixtral::CLASS,
             Self::GraniteMoe => &granitemoe::CLASS,
             Self::DeepseekV3 => &deepseek_v3::CLASS,
+            Self::Glm4MoeLite => &glm4_moe_lite::CLASS,
         }
     }
 }

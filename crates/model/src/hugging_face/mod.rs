@@ -1,6 +1,7 @@
 //! The built-in model's `config.json`. This file has the keys that all [families](crate::Family) share.
 
 mod other_readers;
+mod quantization;
 mod reader;
 mod rope;
 #[cfg(test)]
@@ -10,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::{Family, ModelConfig};
 pub use other_readers::{add_keys_of_other_readers, setting_that_vllm_ignores};
+pub use quantization::{READABLE_WEIGHTS, check_quantization, fp8_block, plain_config, quantization};
 pub(crate) use reader::ConfigReader;
 pub use reader::Unsupported;
 
@@ -44,11 +46,13 @@ pub fn config_json(config: &ModelConfig, vocab: usize) -> Value {
 /// The inverse of [`config_json`]: the model and its vocabulary. It also reads the files that were published with each
 /// family. An optional key of the model is left unset where it has the value that this implies.
 pub fn parse_config(json: &Value) -> Result<(ModelConfig, usize), Unsupported> {
+    check_quantization(json)?;
     read(&mut ConfigReader::new(json))
 }
 
 /// Fails unless transformers is sure to read `json` as [`parse_config`] does. Only a new job has to pass this.
 pub fn check_understood(json: &Value) -> Result<(), Unsupported> {
+    check_quantization(json)?;
     let mut reader = ConfigReader::new(json);
     read(&mut reader)?;
     reader.finish()
@@ -80,7 +84,7 @@ fn read(json: &mut ConfigReader) -> Result<(ModelConfig, usize), Unsupported> {
         ..ModelConfig::default()
     };
     json.require("hidden_act", "silu")?;
-    json.require("quantization_config", Value::Null)?;
+    json.pass_over(&[quantization::KEY]);
     if !json.or("is_causal", true)? {
         json.doubt("is_causal", "true");
     }

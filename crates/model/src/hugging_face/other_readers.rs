@@ -25,7 +25,7 @@ fn add_older_names(keys: &mut Map<String, Value>) {
         keys.insert("torch_dtype".into(), dtype);
     }
     match keys.get("model_type").and_then(Value::as_str).and_then(Family::named) {
-        Some(Family::DeepseekV3) => {
+        Some(Family::DeepseekV3 | Family::Glm4MoeLite) => {
             keys.entry("scoring_func").or_insert(json!("sigmoid"));
             keys.entry("topk_method").or_insert(json!("noaux_tc"));
         }
@@ -45,10 +45,10 @@ pub fn setting_that_vllm_ignores(config: &Value) -> Option<&'static str> {
         Family::Ernie45Moe if config["moe_norm_min"].as_f64()? > 1e-9 => {
             Some("always normalizes ERNIE's gates, and this model's moe_norm_min leaves them as they are")
         }
-        Family::DeepseekV3 if config["rope_interleave"] == false => {
+        Family::DeepseekV3 | Family::Glm4MoeLite if config["rope_interleave"] == false => {
             Some("always interleaves DeepSeek's RoPE, and this model's rope_interleave is false")
         }
-        Family::DeepseekV3 if !["default", "yarn"].contains(&scaling) => {
+        Family::DeepseekV3 | Family::Glm4MoeLite if !["default", "yarn"].contains(&scaling) => {
             Some("takes every scaling of DeepSeek's RoPE for YaRN, and this model has another rope_type")
         }
         _ => None,

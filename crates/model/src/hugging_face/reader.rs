@@ -8,11 +8,12 @@ use std::collections::BTreeSet;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use super::quantization;
 use crate::torch::STOCK_CODE;
 use crate::weights::same_config::{are_equal, is_ignored};
 
 /// Keys of published or resaved files that change nothing in the logits of any family.
-const IDLE_KEYS: [&str; 11] = [
+const IDLE_KEYS: [&str; 14] = [
     "chunk_size_feed_forward",
     "do_sample",
     "gradient_checkpointing",
@@ -24,15 +25,15 @@ const IDLE_KEYS: [&str; 11] = [
     "tokenizer_class",
     "top_k",
     "top_p",
+    "unsloth_fixed",
+    "unsloth_version",
+    "use_grouped_mm",
 ];
 const ONLY_KNOWN_KEYS: &str = "no key that it does not know";
 
 /// A `config.json` that does not describe a model that the built-in engine trains.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "config.json has {key} = {found:.200}, where the built-in engine needs {needed}: edit the file, or use the \
-     PyTorch engine with model.code = \"{STOCK_CODE}\""
-)]
+#[error("config.json has {key} = {found:.200}{}", self.remedy())]
 pub struct Unsupported {
     pub(super) key: String,
     found: String,
@@ -40,9 +41,22 @@ pub struct Unsupported {
 }
 
 impl Unsupported {
+    fn remedy(&self) -> String {
+        if self.key == quantization::KEY {
+            return format!("; {}", quantization::READABLE_WEIGHTS);
+        }
+        format!(
+            ", where the built-in engine needs {}: edit the file, or use the PyTorch engine with model.code = \
+             \"{STOCK_CODE}\"",
+            self.needed
+        )
+    }
+
     /// What the class asks for, without the remedy for a file.
     pub(crate) fn requirement(&self) -> String {
-        if self.needed == ONLY_KNOWN_KEYS {
+        if self.key == quantization::KEY {
+            return format!("it has a {}{}", self.key, self.remedy());
+        } else if self.needed == ONLY_KNOWN_KEYS {
             return format!(
                 "its {} is a key that trimtab does not know; remove it if it changes nothing",
                 self.key

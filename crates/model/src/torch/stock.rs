@@ -20,9 +20,10 @@ impl Code {
 }
 
 /// Its argument `config_json`, given a folder's `config.json`. What describes that folder's files is left out.
-pub fn stock_config(mut config: Value) -> String {
+pub fn stock_config(config: Value) -> String {
     const OF_FILES: [&str; 6] =
         ["auto_map", "dtype", "quantization_config", "torch_dtype", "transformers_version", "trimtab"];
+    let mut config = crate::hugging_face::plain_config(config);
     if let Some(keys) = config.as_object_mut() {
         keys.retain(|key, _| {
             !key.starts_with('_') && !key.ends_with("_implementation") && !OF_FILES.contains(&key.as_str())

@@ -4,14 +4,19 @@
 //! - It is read once, when the job is submitted, and is stored with the job. Only a large side file is not.
 //! - An export keeps every key, except those that describe the folder's own files and those that the job has changed.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
+use crate::RopeScaling;
+use crate::hugging_face::{joined, plain_config};
+use crate::weights::export::pretty;
 use crate::weights::same_config::scales_rope;
 use crate::weights::side_files::SideFiles;
-use crate::weights::{ExportFile, FolderError, ModelFolder, OpenFile, parse_json};
+use crate::weights::untrained::PREDICTION_KEYS;
+use crate::weights::{ExportFile, FolderError, ModelFolder, OpenFile, UntrainedFile, parse_json};
 
 type Keys = Map<String, Value>;
 
@@ -28,8 +33,8 @@ pub(super) const EOS: &str = "eos_token_id";
 /// These describe the files of a folder, and not its model.
 const FILE_KEYS: [&str; 6] =
     ["architectures", "auto_map", "dtype", "tie_word_embeddings", "transformers_version", "trimtab"];
-/// These count the layers for multi-token prediction, which a job does not load.
-const PREDICTION_KEYS: [&str; 3] = ["num_nextn_predict_layers", "num_mtp_layers", "mtp_num_hidden_layers"];
+/// The keys of the language model, in a folder with more than text.
+const TEXT: &str = "text_config";
 /// The keys of `tokenizer_config.json` that change no token of a text. The others come from the job's data.
 const TOKENIZER_KEYS: [&str; 6] =
     ["model_max_length", "padding_side", "truncation_side", "processor_class", BOS, TEMPLATE];
@@ -56,16 +61,20 @@ pub struct AdaptedFolder {
     pub path: PathBuf,
     /// Its base of RoPE, which a fork may change.
     pub rope_theta: f64,
+    /// Its scaling of RoPE, as a list of none or one, once a fork has changed that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rope_scaling: Option<Vec<RopeScaling>>,
 }
 
 impl BaseModel {
     /// The data's chat templates take the place of the folder's of those names. `path` is where the job finds the folder, and
-    /// `pads_left` is the default of its tokenizer's class.
+    /// `pads_left` is the default of its tokenizer's class. `template_files` are the names in its subfolder of templates.
     pub fn read(
         folder: &ModelFolder,
         path: &Path,
         data_has_template: bool,
         pads_left: bool,
+        template_files: &[String],
     ) -> Result<Self, FolderError> {
         let mut tokenizer = folder.keys_in(ExportFile::TokenizerConfig)?.unwrap_or_default();
         tokenizer.retain(|key, value| TOKENIZER_KEYS.contains(&key.as_str()) && !value.is_null());
@@ -77,13 +86,21 @@ impl BaseModel {
         if pads_left {
             tokenizer.entry("padding_side").or_insert(json!("left"));
         }
-        if let Some(template) = folder.text_in(TEMPLATE_FILE)? {
-            let mut named = vec![json!({"name": DEFAULT, "template": template})];
-            for name in [TOOL_USE, RAG] {
-                let other = folder.text_in(&format!("additional_chat_templates/{name}.jinja"))?;
-                named.extend(other.map(|it| json!({"name": name, "template": it})));
+        // A bucket may forbid listing, so the usual names are always tried.
+        let listed = BTreeSet::from_iter(template_files.iter().filter_map(|it| it.strip_suffix(".jinja")));
+        let others =
+            [TOOL_USE, RAG].into_iter().chain(listed.into_iter().filter(|it| ![TOOL_USE, RAG].contains(it)));
+        let others = others.map(|name| (name, format!("additional_chat_templates/{name}.jinja")));
+        let mut named = Vec::new();
+        for (name, file) in [(DEFAULT, TEMPLATE_FILE.to_owned())].into_iter().chain(others) {
+            named.extend(folder.text_in(&file)?.map(|it| json!({"name": name, "template": it})));
+        }
+        match &named[..] {
+            [] => {}
+            [only] if only["name"] == DEFAULT => {
+                _ = tokenizer.insert(TEMPLATE.into(), only["template"].clone())
             }
-            tokenizer.insert(TEMPLATE.into(), if named.len() > 1 { json!(named) } else { json!(template) });
+            _ => _ = tokenizer.insert(TEMPLATE.into(), json!(named)),
         }
         if data_has_template && let Some(Value::Array(mut named)) = tokenizer.remove(TEMPLATE) {
             named.retain(|it| it["name"] != DEFAULT && it["name"] != TOOL_USE);
@@ -92,7 +109,9 @@ impl BaseModel {
         // transformers writes 10^30 for a tokenizer without a limit.
         tokenizer.retain(|_, value| !value.is_f64());
         let texts = [
-            folder.keys_in(ExportFile::Config)?,
+            folder
+                .keys_in(ExportFile::Config)?
+                .and_then(|keys| plain_config(keys.into()).as_object().cloned()),
             folder.keys_in(ExportFile::GenerationConfig)?,
             Some(tokenizer).filter(|keys| !keys.is_empty()),
         ]
@@ -108,6 +127,36 @@ impl BaseModel {
         let side_files =
             SideFiles::read(folder, path.into(), !data_has_template)?.map(|it| json!(it).to_string());
         Ok(Self { config, generation_config, tokenizer_config, side_files, adapted: None })
+    }
+
+    /// Reads the untrained tensors of the folder at the canonical `path`, so that exports can have them.
+    pub fn note_untrained(&mut self, file: Option<UntrainedFile>, path: &Path) -> Result<(), FolderError> {
+        let stored = self.side_files.as_ref().map(|_| self.stored_side_files());
+        let mut side_files = stored.unwrap_or_else(|| SideFiles::none_in(path.into()));
+        side_files.untrained = file.map(UntrainedFile::hashes).transpose()?;
+        self.side_files = Some(json!(side_files).to_string());
+        Ok(())
+    }
+
+    /// The file of those tensors, if there were any, and the hash that it must have. The job's model has those that are `used`.
+    pub fn untrained(
+        &self,
+        used: &BTreeSet<String>,
+        open: OpenFile,
+    ) -> Result<Option<(UntrainedFile, String)>, FolderError> {
+        self.stored_side_files().untrained(used, open)
+    }
+
+    /// The `config.json` of an export that has those tensors, given that of one without them.
+    pub fn with_prediction_layers(&self, config_json: &[u8]) -> Vec<u8> {
+        let (mut config, declared) =
+            (parse_json(config_json).unwrap_or_default(), Value::from(keys(&self.config)));
+        for key in PREDICTION_KEYS.iter().flat_map(|key| [format!("/{key}"), format!("/{TEXT}/{key}")]) {
+            if let Some((ours, theirs)) = config.pointer_mut(&key).zip(declared.pointer(&key)) {
+                ours.clone_from(theirs);
+            }
+        }
+        pretty(&config)
     }
 
     /// Whether it has stored anything of the tokenizer's post-processor or of side files. Earlier releases did not.
@@ -149,10 +198,43 @@ impl BaseModel {
         self.config = Some(config.to_string());
     }
 
+    /// For a fork that changes the scaling of RoPE from `old`, and trains on sequences of `seq_len`.
+    pub fn set_rope_scaling(&mut self, old: Option<RopeScaling>, new: Option<RopeScaling>, seq_len: usize) {
+        let mut config = keys(&self.config);
+        let scaling = new.map_or(json!({ "rope_type": "default" }), |it| json!(it));
+        for name in ["rope_parameters", "rope_scaling"] {
+            // The export has its own in place of an empty one.
+            let Some(Value::Object(mut table)) = config.remove(name).filter(|it| *it != json!({})) else {
+                continue;
+            };
+            table.retain(|key, _| ["rope_theta", "partial_rotary_factor"].contains(&key.as_str()));
+            config.insert(name.into(), joined(table.into(), scaling.clone()));
+        }
+        let stretched = scaling["original_max_position_embeddings"].as_f64().zip(scaling["factor"].as_f64());
+        let stretched = stretched.map_or(0, |(context, factor)| (context * factor) as u64);
+        let declared = config.get(CONTEXT).and_then(Value::as_u64).unwrap_or(0);
+        config.insert(CONTEXT.into(), json!(declared.max(stretched).max(seq_len as u64)));
+        self.config = Some(Value::Object(config).to_string());
+        if let Some(adapted) = &mut self.adapted {
+            adapted.rope_scaling.get_or_insert(Vec::from_iter(old));
+        }
+    }
+
     /// Adds to the `config.json` of a job that trains on sequences of `seq_len`. Submission has checked that the two
     /// compute the same, if they are of one class.
     pub(super) fn add_to_config(&self, config: &mut Value, seq_len: usize) {
-        let declared = keys(&self.config);
+        Self::add_keys(keys(&self.config), config, seq_len);
+    }
+
+    fn add_keys(mut declared: Keys, config: &mut Value, seq_len: usize) {
+        if let Some(Value::Object(text)) = declared.remove(TEXT) {
+            // The job's class may be only the language model of the folder's.
+            if config.get(TEXT).is_none() && text.get("model_type") == config.get("model_type") {
+                return Self::add_keys(text, config, seq_len);
+            } else if let Some(ours) = config.get_mut(TEXT).filter(|it| it.is_object()) {
+                Self::add_keys(text, ours, seq_len);
+            }
+        }
         let is_same_class = declared.get("model_type") == config.get("model_type");
         // A scaled RoPE may derive its frequencies from the context length.
         let trained_len = if scales_rope(&declared) { 0 } else { seq_len as u64 };

@@ -36,6 +36,8 @@ pub const TOKENIZER_MODULE: (&str, &str) = (
 pub enum ExportFile {
     /// The weights and biases.
     Weights,
+    /// The [tensors of the base model that are not trained](super::UntrainedFile). The client puts them among the weights.
+    Untrained,
     /// The model's sizes.
     Config,
     /// How to generate text. It exists if the base model had it, or if `config.json` cannot hold the stop tokens.
@@ -60,11 +62,12 @@ impl ExportFile {
 
     /// Those, and the ones that only some exports have.
     pub fn possible() -> impl Iterator<Item = Self> {
-        let optional = [Self::GenerationConfig, Self::Code, Self::AdapterWeights, Self::AdapterConfig];
+        let optional =
+            [Self::Untrained, Self::GenerationConfig, Self::Code, Self::AdapterWeights, Self::AdapterConfig];
         Self::ALL.into_iter().chain(optional).chain(side_files().map(Self::Side))
     }
 
-    /// Whether it holds tensors, and so differs from step to step.
+    /// Whether it holds trained tensors, and so differs from step to step.
     pub fn has_tensors(self) -> bool {
         matches!(self, Self::Weights | Self::AdapterWeights)
     }
@@ -72,7 +75,7 @@ impl ExportFile {
     /// Whether the file at `path`, which is one of this kind, shows that it has its end.
     pub fn is_whole_at(self, path: &Path) -> bool {
         match self {
-            Self::Weights | Self::AdapterWeights => has_its_tensors(path),
+            Self::Weights | Self::Untrained | Self::AdapterWeights => has_its_tensors(path),
             Self::Code => fs::read_to_string(path).is_ok_and(|text| Code::try_from(text).is_ok()),
             // SentencePiece itself refuses a file that is cut short.
             Self::Side(name) if !name.ends_with(".json") => fs::metadata(path).is_ok_and(|it| it.len() > 0),
@@ -89,6 +92,7 @@ impl ExportFile {
     pub fn name(self) -> &'static str {
         match self {
             Self::Weights => "model.safetensors",
+            Self::Untrained => "untrained.safetensors",
             Self::Config => "config.json",
             Self::GenerationConfig => "generation_config.json",
             Self::Tokenizer => "tokenizer.json",
@@ -134,8 +138,8 @@ impl ExportDtype {
             return config_json;
         }
         let mut config: Value = serde_json::from_slice(&config_json).unwrap_or_default();
-        for key in ["dtype", "torch_dtype"] {
-            config.get_mut(key).into_iter().for_each(|it| *it = json!("bfloat16"));
+        for key in ["/dtype", "/torch_dtype", "/text_config/dtype", "/text_config/torch_dtype"] {
+            config.pointer_mut(key).into_iter().for_each(|it| *it = json!("bfloat16"));
         }
         pretty(&config)
     }
@@ -151,13 +155,19 @@ impl ExportDtype {
 /// The start of [`ExportFile::Weights`], and the size of the whole file. The values of `tensors` follow it, end to end,
 /// so the file can be streamed. `dtype_of` takes a tensor's index.
 pub fn safetensors_header(tensors: TensorList, dtype_of: impl Fn(usize) -> ExportDtype) -> (Vec<u8>, u64) {
+    let typed = |(index, (name, shape))| (name, shape, dtype_of(index).in_safetensors());
+    header_of(tensors.into_iter().enumerate().map(typed))
+}
+
+/// The same for tensors of any types.
+pub(super) fn header_of(tensors: impl IntoIterator<Item = (String, Vec<usize>, Dtype)>) -> (Vec<u8>, u64) {
     let mut end = 0;
-    let describe = |(index, (name, shape)): (usize, (String, Vec<usize>))| {
-        let (start, dtype) = (end, dtype_of(index));
-        end += shape.iter().product::<usize>() * dtype.bytes();
-        (name, TensorInfo { dtype: dtype.in_safetensors(), shape, data_offsets: (start, end) })
+    let describe = |(name, shape, dtype): (String, Vec<usize>, Dtype)| {
+        let start = end;
+        end += shape.iter().product::<usize>() * dtype.bitsize() / 8;
+        (name, TensorInfo { dtype, shape, data_offsets: (start, end) })
     };
-    let tensors = tensors.into_iter().enumerate().map(describe).collect();
+    let tensors = tensors.into_iter().map(describe).collect();
     let metadata = Metadata::new(Some([("format".into(), "pt".into())].into()), tensors);
     let mut json = serde_json::to_vec(&metadata.expect("the offsets are contiguous")).expect("plain data");
     json.resize(json.len().next_multiple_of(8), b' ');

@@ -1,5 +1,5 @@
 //! Reads a model folder, in parts of tensors: an export, a published model, or what transformers'
-//! `save_pretrained` wrote, in one file or several, in f32, bf16 or f16.
+//! `save_pretrained` wrote, in one file or several, in f32, bf16 or f16, or [quantized](super::quantized).
 //!
 //! Nothing in the folder is trusted. Every size is checked before it is used, and no name in it
 //! leads out of it.
@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,14 +21,16 @@ use serde_json::value::RawValue;
 use serde_json::{Map, Value};
 use trimtab_numerics::tiles;
 
+use crate::weights::quantized::QuantizedTensors;
 use crate::weights::twin::{has_a_row_for_each_expert, twin_of};
-use crate::weights::{ExportFile, FolderError, TensorList, TensorSum};
+use crate::weights::untrained::is_untrained;
+use crate::weights::{ExportFile, FolderError, OwnModel, TensorList, TensorSum};
 
 /// Says which shard has each tensor.
 pub const INDEX_FILE: &str = "model.safetensors.index.json";
 const ADAPTER_FILE: &str = "adapter_config.json";
 /// As in the safetensors library.
-const JSON_BYTES_MAX: u64 = 100_000_000;
+pub(super) const JSON_BYTES_MAX: u64 = 100_000_000;
 /// What JSON may take once it is parsed. It is enough for a vocabulary of a million tokens.
 const PARSED_BYTES_MAX: usize = 256 << 20;
 /// A tensor's entry has eight or nine commas and colons, so all headers of a folder may list about a million tensors.
@@ -37,13 +40,17 @@ const ENTRY_BYTES_MAX: usize = 1 << 10;
 /// Bounds the memory that reading a whole tensor needs.
 pub(super) const READ_VALUES: usize = 1 << 21;
 
+/// A tensor's shard, and where it lies there.
+pub(super) type Place = (usize, TensorInfo);
+pub(super) type Tensors = BTreeMap<String, Place>;
+
 /// A Hugging Face folder, open for reading.
 pub struct ModelFolder {
     path: PathBuf,
     open: OpenFile,
     shards: Vec<Shard>,
-    /// Each tensor's shard, and its place there.
-    tensors: BTreeMap<String, (usize, TensorInfo)>,
+    tensors: Tensors,
+    quantized: QuantizedTensors,
     /// A tensor that several shards have. The last of them counts.
     repeated: Option<String>,
     /// The tensors that are read as the nearest bfloat16.
@@ -117,7 +124,19 @@ impl ModelFolder {
             }
             shards.push(Shard { path, file, data_offset });
         }
-        Ok(Self { path: path.to_owned(), open, shards, tensors, repeated, rounded: BTreeSet::new() })
+        let config = QuantizedTensors::has_fp8(&tensors).then(|| Self::config_in(path, &open)).transpose()?;
+        let quantized =
+            QuantizedTensors::take_from(&mut tensors, config.and_then(|it| hugging_face::fp8_block(&it)))
+                .map_err(|problem| FolderError::new(path, problem))?;
+        Ok(Self {
+            path: path.to_owned(),
+            open,
+            shards,
+            tensors,
+            quantized,
+            repeated,
+            rounded: BTreeSet::new(),
+        })
     }
 
     /// Fails if transformers may load other weights from the folder, or its owner may have meant others.
@@ -130,6 +149,14 @@ impl ModelFolder {
         if !self.config()?["transformers_weights"].is_null() {
             let problem =
                 "has a config.json that names its weights in transformers_weights; save the model again";
+            return Err(self.error(problem.to_owned()));
+        }
+        let config = self.config()?;
+        hugging_face::check_quantization(&config)
+            .map_err(|error| self.error(format!("cannot be used: {error}")))?;
+        if hugging_face::quantization(&config).is_some() && self.quantized.is_empty() {
+            let problem = "has a quantization_config in its config.json, and no weights with scales; remove that key if \
+                           the weights have been dequantized";
             return Err(self.error(problem.to_owned()));
         }
         let whole = ExportFile::Weights.name();
@@ -188,27 +215,31 @@ impl ModelFolder {
     }
 
     pub(super) fn has_only_bf16(&self) -> bool {
-        self.tensors.values().all(|(_, info)| info.dtype == Dtype::BF16)
+        self.tensors.values().all(|place| self.dtype_at(place) == Dtype::BF16)
+    }
+
+    /// The name, the shape and the type of each tensor, once it is dequantized.
+    pub(super) fn described(&self) -> impl Iterator<Item = (String, Vec<usize>, Dtype)> {
+        self.tensors.iter().map(|(name, place)| (name.clone(), place.1.shape.clone(), self.dtype_at(place)))
+    }
+
+    fn dtype_at(&self, place: &Place) -> Dtype {
+        self.quantized.around(place).map_or(place.1.dtype, |_| Dtype::BF16)
+    }
+
+    pub(super) fn is_quantized(&self, name: &str) -> bool {
+        self.tensors.get(name).is_some_and(|place| self.quantized.around(place).is_some())
     }
 
     /// Fails if the folder has a tensor that is not in `used`, since the job would then train another model. Those
     /// that its own class would ignore too are allowed.
     pub fn check_has_only(&self, used: &BTreeSet<String>) -> Result<(), FolderError> {
         let config = self.config()?;
-        let count = |key: &str| config[key].as_u64().unwrap_or(0);
-        let (layers, predicting) = (count("num_hidden_layers"), count("num_nextn_predict_layers"));
-        let predicts_further_tokens = |name: &str| {
-            let layer =
-                name.strip_prefix("model.layers.").and_then(|it| it.split('.').next()?.parse::<u64>().ok());
-            layer.is_some_and(|layer| layer >= layers && layer - layers < predicting)
-                || name.trim_start_matches("model.").starts_with("mtp")
-                    && predicting + count("mtp_num_hidden_layers") > 0
-        };
         let mut unused = self.tensors.iter().filter(|(name, (_, info))| {
             // Of what `steer` saves, a job takes only the bias.
             let is_steering = name.contains(".steering.") && !name.ends_with(".steering.bias");
             let is_ignored = is_steering || name.ends_with("rotary_emb.inv_freq") || info.shape.contains(&0);
-            !(used.contains(*name) || is_ignored || predicts_further_tokens(name))
+            !(used.contains(*name) || is_ignored || is_untrained(&config, name))
         });
         let Some((name, _)) = unused.next() else { return Ok(()) };
         Err(self.error(format!(
@@ -247,8 +278,11 @@ impl ModelFolder {
 
     /// The CRC-32 of the bytes of a tensor that the folder has.
     pub fn checksum(&self, name: &str) -> Result<u32, FolderError> {
-        let (shard, TensorInfo { data_offsets: (start, end), .. }) = self.tensors[name];
-        self.checksum_at(shard, start, end)
+        let of = |&(shard, TensorInfo { data_offsets: (start, end), .. }): &Place| {
+            self.checksum_at(shard, start, end)
+        };
+        let scales = self.quantized.around(&self.tensors[name]).map_or(Ok(0), |(whole, _)| of(&whole.scales));
+        Ok(of(&self.tensors[name])? ^ scales?)
     }
 
     /// The folder without the second of its [twin experts](super::with_twin_experts). `None` if they are not alike.
@@ -279,6 +313,23 @@ impl ModelFolder {
     pub fn into_published(mut self, model: &ModelConfig) -> Self {
         super::state_dict::publish(&mut self.tensors, model);
         self
+    }
+
+    /// The folder with the names that `model` gives its tensors, where transformers would load them from others.
+    pub fn into_names_of(mut self, model: &OwnModel) -> Self {
+        super::state_dict::rename_for(&mut self.tensors, &model.tensors(), model.other_names());
+        self
+    }
+
+    /// Some of the bytes of a tensor that the folder has.
+    pub(super) fn bytes_of(&self, name: &str, bytes: Range<usize>) -> Result<Vec<u8>, FolderError> {
+        let (shard, TensorInfo { data_offsets: (start, _), .. }) = self.tensors[name];
+        self.bytes_at(shard, start + bytes.start..start + bytes.end)
+    }
+
+    fn bytes_at(&self, shard: usize, bytes: Range<usize>) -> Result<Vec<u8>, FolderError> {
+        let Shard { path, file, data_offset } = &self.shards[shard];
+        file.read(data_offset + bytes.start as u64, bytes.len() as u64).map_err(unreadable(path))
     }
 
     fn checksum_at(&self, shard: usize, start: usize, end: usize) -> Result<u32, FolderError> {
@@ -334,24 +385,38 @@ impl ModelFolder {
         first: usize,
         values: &mut [f32],
     ) -> Result<TensorSum, FolderError> {
+        self.read_values(name, shape, first, values).map(|()| TensorSum::of(name, first, values))
+    }
+
+    pub(super) fn read_values(
+        &self,
+        name: &str,
+        shape: &[usize],
+        first: usize,
+        values: &mut [f32],
+    ) -> Result<(), FolderError> {
         assert!(first + values.len() <= shape.iter().product());
-        let Some((shard, info)) = self.tensors.get(name).filter(|(_, info)| info.shape == shape) else {
+        let Some(place @ (shard, info)) = self.tensors.get(name).filter(|(_, info)| info.shape == shape)
+        else {
             let problem = format!(
                 "has no tensor {name} of shape {shape:?}, which the job's model has; use a whole folder of the same model"
             );
             return Err(FolderError::new(&self.path, problem));
         };
-        let Shard { path, file, data_offset } = &self.shards[*shard];
-        let (value_bytes, decode): (usize, Decode) = match info.dtype {
-            Dtype::F32 => (4, |bytes, values| decode(bytes, values, f32::from_le_bytes)),
-            Dtype::BF16 => (2, |bytes, values| decode(bytes, values, |it| bf16::from_le_bytes(it).to_f32())),
-            Dtype::F16 => (2, |bytes, values| decode(bytes, values, |it| f16::from_le_bytes(it).to_f32())),
-            other => return Err(FolderError::new(path, format!("holds {name} as {other}; save it as F32"))),
-        };
-        let (mut bytes, start) =
-            (vec![0; values.len() * value_bytes], info.data_offsets.0 + first * value_bytes);
-        (file.read_at)(&mut bytes, data_offset + start as u64).map_err(unreadable(path))?;
-        decode(&bytes, values);
+        let path = &self.shards[*shard].path;
+        if let Some((whole, offset)) = self.quantized.around(place) {
+            whole.read(&|shard, bytes| self.bytes_at(shard, bytes), offset + first, values)?;
+        } else if let Some(decode) = decoder_of(info.dtype) {
+            let width = info.dtype.bitsize() / 8;
+            decode(&self.bytes_of(name, first * width..(first + values.len()) * width)?, values);
+        } else {
+            let problem = format!(
+                "holds {name} as {}, and has no scales for it that trimtab reads; {}",
+                info.dtype,
+                hugging_face::READABLE_WEIGHTS
+            );
+            return Err(FolderError::new(path, problem));
+        }
         if self.rounded.contains(name) {
             round_to_bf16(values);
         }
@@ -361,7 +426,7 @@ impl ModelFolder {
                 format!("has values in {name} that are not finite; use another"),
             ));
         }
-        Ok(TensorSum::of(name, first, values))
+        Ok(())
     }
 
     /// Whether a tensor has a value that no bfloat16 holds, among its first `values_max`.
@@ -371,7 +436,7 @@ impl ModelFolder {
         shape: &[usize],
         values_max: usize,
     ) -> Result<bool, FolderError> {
-        if self.tensors.get(name).is_some_and(|(_, info)| info.dtype == Dtype::BF16) {
+        if self.tensors.get(name).is_some_and(|place| self.dtype_at(place) == Dtype::BF16) {
             return Ok(false);
         }
         for piece in tiles(values_max.min(shape.iter().product()), READ_VALUES) {
@@ -408,8 +473,10 @@ impl ModelFolder {
         let (mut sum, mut values) = (TensorSum::default(), vec![0.0; READ_VALUES]);
         for (name, shape) in tensors {
             let len: usize = shape.iter().product();
-            for first in (0..len).step_by(READ_VALUES) {
-                sum += self.read(&name, &shape, first, &mut values[..READ_VALUES.min(len - first)])?;
+            let quantized = self.tensors.get(&name).and_then(|place| self.quantized.around(place));
+            for run in tiles(len, quantized.map_or(READ_VALUES, |(whole, _)| whole.run_values())) {
+                values.resize(values.len().max(run.len()), 0.0);
+                sum += self.read(&name, &shape, run.start, &mut values[..run.len()])?;
             }
         }
         Ok(sum)
@@ -431,7 +498,17 @@ fn round_to_bf16(values: &mut [f32]) {
     values.iter_mut().for_each(|value| *value = bf16::from_f32(*value).to_f32());
 }
 
-type Decode = fn(&[u8], &mut [f32]);
+pub(super) type Decode = fn(&[u8], &mut [f32]);
+
+/// `None` unless values of this type need no scales.
+pub(super) fn decoder_of(dtype: Dtype) -> Option<Decode> {
+    Some(match dtype {
+        Dtype::F32 => |bytes, values| decode(bytes, values, f32::from_le_bytes),
+        Dtype::BF16 => |bytes, values| decode(bytes, values, |it| bf16::from_le_bytes(it).to_f32()),
+        Dtype::F16 => |bytes, values| decode(bytes, values, |it| f16::from_le_bytes(it).to_f32()),
+        _ => return None,
+    })
+}
 
 fn decode<const BYTES: usize>(bytes: &[u8], values: &mut [f32], one: impl Fn([u8; BYTES]) -> f32) {
     values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, bytes)| *value = one(*bytes));
@@ -494,29 +571,33 @@ fn read_header(file: FolderFile, room: &mut HeaderRoom) -> io::Result<(FolderFil
     let mut length = [0; 8];
     (file.read_at)(&mut length, 0)?;
     let json_bytes = u64::from_le_bytes(length);
-    let too_large =
-        || io::Error::other("its header is damaged, or the folder's headers have too many values");
     room.bytes = room.bytes.checked_sub(json_bytes).ok_or_else(too_large)?;
     let text = file.read(length.len() as u64, json_bytes)?;
     let values = text.iter().filter(|byte| b",:".contains(byte)).count();
     room.values = room.values.checked_sub(values).ok_or_else(too_large)?;
-    // The library's own parser first builds a tree of the whole header, which can take dozens of times its length.
+    let (metadata, data_offset) = (parse_header(&text)?, length.len() as u64 + json_bytes);
+    if file.bytes.checked_sub(data_offset) != Some(metadata.data_len() as u64) {
+        return Err(io::Error::other("its size is not what its header says"));
+    }
+    Ok((file, data_offset, metadata))
+}
+
+/// The library's own parser first builds a tree of the whole header, which can take dozens of times its length.
+pub(super) fn parse_header(json: &[u8]) -> io::Result<Metadata> {
     let mut tensors = Vec::new();
-    for (name, entry) in serde_json::from_slice::<BTreeMap<String, &RawValue>>(&text)? {
+    for (name, entry) in serde_json::from_slice::<BTreeMap<String, &RawValue>>(json)? {
         match name.as_str() {
             "__metadata__" => {}
             _ if entry.get().len() > ENTRY_BYTES_MAX => return Err(too_large()),
             _ => tensors.push((name, serde_json::from_str::<TensorInfo>(entry.get())?)),
         }
     }
-    drop(text);
     tensors.sort_by_key(|(_, info)| info.data_offsets);
-    let metadata = Metadata::new(None, tensors).map_err(io::Error::other)?;
-    let data_offset = length.len() as u64 + json_bytes;
-    if file.bytes.checked_sub(data_offset) != Some(metadata.data_len() as u64) {
-        return Err(io::Error::other("its size is not what its header says"));
-    }
-    Ok((file, data_offset, metadata))
+    Metadata::new(None, tensors).map_err(io::Error::other)
+}
+
+fn too_large() -> io::Error {
+    io::Error::other("its header is damaged, or the folder's headers have too many values")
 }
 
 fn read_json(file: FolderFile) -> io::Result<Value> {

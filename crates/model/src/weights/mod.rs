@@ -8,10 +8,13 @@ mod export;
 mod import;
 mod own_model;
 mod peft;
+mod quantized;
 pub(crate) mod same_config;
+mod shards;
 mod side_files;
 mod state_dict;
 mod twin;
+mod untrained;
 mod upcycle;
 
 use std::path::{Path, PathBuf};
@@ -26,8 +29,10 @@ pub use export::{
 pub use import::{FolderFile, INDEX_FILE, ModelFolder, OpenFile, check_needs_no_code, parse_json};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
 pub use peft::{AdapterGroup, adapter_config_json};
+pub use shards::ShardWriter;
 pub use side_files::{PROCESSOR_FILES, PROCESSOR_TEMPLATE_FILE, side_files};
 pub use twin::{twin_tensors, with_twin_experts};
+pub use untrained::UntrainedFile;
 pub use upcycle::Upcycled;
 
 /// The names and shapes of a model's tensors.

@@ -9,6 +9,7 @@ use std::ops::Range;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
+use crate::hugging_face::plain_config;
 use crate::weights::same_config::{first_difference, first_differing_argument};
 use crate::weights::{FolderError, ModelFolder, TensorList};
 
@@ -147,6 +148,16 @@ impl OwnModel {
         self.config.clone().into()
     }
 
+    /// The names that its `state_dict` has beside those of [`Self::tensors`].
+    pub fn other_names(&self) -> impl Iterator<Item = &String> {
+        self.tied.keys().chain(self.constants.keys())
+    }
+
+    /// Whether it is of a class of transformers.
+    pub fn has_class(&self) -> bool {
+        self.config.contains_key("model_type")
+    }
+
     /// Fails, with the remedy, if `folder` seems to be in an order that only the model's class can read.
     pub fn check_format_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
         let missing =
@@ -203,9 +214,17 @@ impl OwnModel {
 
     /// Fails if `folder` has a `config.json` that computes something else.
     pub fn check_config_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
-        let Value::Object(theirs) = folder.config()? else { return Ok(()) };
-        let differing = if self.config.contains_key("model_type") && theirs.contains_key("model_type") {
-            first_difference(&theirs, &self.config, &self.config_defaults, &self.config_aliases)
+        let Value::Object(theirs) = plain_config(folder.config()?) else { return Ok(()) };
+        let differing = if self.has_class() && theirs.contains_key("model_type") {
+            // The job's class may be only the language model of the folder's.
+            let text = theirs.get("text_config").and_then(Value::as_object);
+            let text = text.filter(|it| it.get("model_type") == self.config.get("model_type"));
+            first_difference(
+                text.unwrap_or(&theirs),
+                &self.config,
+                &self.config_defaults,
+                &self.config_aliases,
+            )
         } else {
             // All that is known of a hand-written model is what `model()` was called with.
             let order = |config: &Map<String, Value>| config.get("trimtab")?.get("key_order").cloned();

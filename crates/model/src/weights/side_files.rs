@@ -4,7 +4,7 @@
 //! Invariant: an export gets a file as it was at submission, or not at all. A small one is stored with the job. Of a large
 //! one the job has only the hash, so the folder must still be there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,8 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use super::import::bytes_in;
-use super::{ExportFile, FolderError, ModelFolder, OpenFile};
+use super::untrained::Hashes;
+use super::{ExportFile, FolderError, ModelFolder, OpenFile, UntrainedFile};
 
 /// The chat template of a processor, in its older form.
 pub const PROCESSOR_TEMPLATE_FILE: &str = "chat_template.json";
@@ -25,6 +26,7 @@ pub const PROCESSOR_FILES: [&str; 4] = [
 ];
 /// llama.cpp's converter needs a SentencePiece vocabulary in this form.
 const SENTENCEPIECE_FILE: &str = "tokenizer.model";
+const GONE: &str = "is gone or has changed since the job was submitted";
 /// Real ones have a few hundred.
 const POST_PROCESSOR_BYTES_MAX: usize = 8 << 10;
 /// Of all files that are stored with a job.
@@ -41,6 +43,8 @@ pub(super) struct SideFiles {
     /// That of its `tokenizer.json`, as JSON, if it has that file.
     pub post_processor: Option<String>,
     files: BTreeMap<String, Contents>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub untrained: Option<Hashes>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,7 +88,28 @@ impl SideFiles {
             folder: path,
             post_processor,
             files,
+            untrained: None,
         }))
+    }
+
+    /// For the folder at this canonical path.
+    pub fn none_in(folder: PathBuf) -> Self {
+        Self { folder, ..Self::default() }
+    }
+
+    /// The file of the untrained tensors, and the hash that it must have. `None` if the folder had none.
+    pub fn untrained(
+        &self,
+        used: &BTreeSet<String>,
+        open: OpenFile,
+    ) -> Result<Option<(UntrainedFile, String)>, FolderError> {
+        let Some(hashes) = &self.untrained else { return Ok(None) };
+        let changed = || FolderError::new(&self.folder, GONE);
+        let folder = ModelFolder::open_with(&self.folder, open);
+        let file = UntrainedFile::of(folder.map_err(|it| if it.is_missing { changed() } else { it })?, used)?;
+        let file =
+            file.filter(|it| blake3::hash(&it.header).to_string() == hashes.header).ok_or_else(changed)?;
+        Ok(Some((file, hashes.file.clone())))
     }
 
     /// `None` if the folder had no such file.
@@ -95,7 +120,7 @@ impl SideFiles {
             Some(Contents::Text(text)) => Ok(Some(text.clone().into_bytes())),
             Some(Contents::Blake3(hash)) => match bytes_in(&path, open)? {
                 Some(bytes) if blake3::hash(&bytes).to_string() == *hash => Ok(Some(bytes)),
-                _ => Err(FolderError::new(&path, "is gone or has changed since the job was submitted")),
+                _ => Err(FolderError::new(&path, GONE)),
             },
         }
     }

@@ -14,15 +14,15 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use transport::{ClientConfig, ClientError};
-use trimtab_model::weights::ExportFile;
+use trimtab_model::weights::{ExportFile, ShardWriter};
 
 use self::transport::{Call, Transport};
 use crate::api::{
-    Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPORTED_STEP_HEADER, Estimate, ExportQuery,
-    FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage, LogsQuery,
-    NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry, ROUNDED_BASE_HEADER, ReroutedPage,
-    RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User, Verification,
-    VerifyQuery, WAS_DELETED, by_id,
+    Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPECTED_HASH_HEADER, EXPORTED_STEP_HEADER,
+    Estimate, ExportQuery, FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage,
+    LogsQuery, NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry, ROUNDED_BASE_HEADER,
+    ReroutedPage, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User,
+    Verification, VerifyQuery, WAS_DELETED, by_id,
 };
 use crate::sweep::{Sweep, SweepRun, proposed_id_suffix};
 use crate::token::{Token, random_hex};
@@ -45,6 +45,19 @@ pub struct Exported {
     pub step: u64,
     /// See [`ROUNDED_BASE_HEADER`].
     pub rounded_base_weight: Option<String>,
+    /// See [`EXPECTED_HASH_HEADER`].
+    pub expected_hash: Option<String>,
+}
+
+impl Exported {
+    fn of(headers: &reqwest::header::HeaderMap) -> Answer<Self> {
+        let text = |name| headers.get(name).and_then(|it| it.to_str().ok()).map(str::to_owned);
+        Ok(Self {
+            step: serde_json::from_str(&text(EXPORTED_STEP_HEADER).unwrap_or_default())?,
+            rounded_base_weight: text(ROUNDED_BASE_HEADER),
+            expected_hash: text(EXPECTED_HASH_HEADER),
+        })
+    }
 }
 
 /// A client of a pool that retries through outages. It is cheap to clone.
@@ -179,15 +192,32 @@ impl Client {
             .transport
             .save(call, |request| request.query(&query), path, || file.is_whole_at(path))
             .await?;
-        Ok(Exported {
-            step: serde_json::from_slice(
-                headers.get(EXPORTED_STEP_HEADER).map_or(&[], |step| step.as_bytes()),
-            )?,
-            rounded_base_weight: headers
-                .get(ROUNDED_BASE_HEADER)
-                .and_then(|it| it.to_str().ok())
-                .map(str::to_owned),
-        })
+        Exported::of(&headers)
+    }
+
+    /// Downloads the weights into `folder`, in shards of at most `shard_bytes_max` if there are more. The tensors in the file
+    /// `untrained` join them.
+    pub async fn export_weights(
+        &self,
+        id: &str,
+        query: ExportQuery,
+        folder: &Path,
+        shard_bytes_max: u64,
+        untrained: Option<&Path>,
+    ) -> Answer<Exported> {
+        let name = ExportFile::Weights.name();
+        let call = Call { method: Method::GET, path: &["jobs", &by_id(id), "export", name], timeout: SLOW };
+        let (path, create) = (folder.join(name), || ShardWriter::create(folder, shard_bytes_max, untrained));
+        let saved = self.transport.save_in(
+            call,
+            |request| request.query(&query),
+            &path,
+            create,
+            ShardWriter::is_whole,
+        );
+        let (headers, writer) = saved.await?;
+        writer.finish().map_err(|error| ClientError::Unwritable { path, error })?;
+        Exported::of(&headers)
     }
 
     /// Holds a job at its saved step, and frees its hosts.

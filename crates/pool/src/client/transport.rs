@@ -7,6 +7,7 @@
 //! - Each attempt at an order carries a new sequencer, so one that was given up cannot undo a later order.
 //! - A token is sent only over TLS, unless the user asks for plain HTTP on loopback. Redirects are never followed.
 
+use std::io::{self, Write};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,7 +20,6 @@ use reqwest::header::{ETAG, HeaderMap, HeaderValue, IF_RANGE, RANGE};
 use reqwest::{Certificate, Method, RequestBuilder, Response, StatusCode, Url};
 use rustls::crypto::CryptoProvider;
 use serde::de::DeserializeOwned;
-use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, sleep};
 use trimtab_net::awake::{Stopwatch, timeout};
 
@@ -183,7 +183,22 @@ impl Transport {
         path: &Path,
         is_whole: impl Fn() -> bool + Copy,
     ) -> Result<HeaderMap, ClientError> {
-        let limit = call.timeout;
+        let saved = self.save_in(call, complete, path, || std::fs::File::create(path), |_| is_whole()).await;
+        saved.map(|(headers, _)| headers)
+    }
+
+    /// The same with a writer of its own, which `create` makes anew whenever the download starts from its first byte.
+    pub(super) async fn save_in<W: Write>(
+        &self,
+        call: Call<'_>,
+        complete: impl Fn(RequestBuilder) -> RequestBuilder,
+        path: &Path,
+        create: impl Fn() -> io::Result<W> + Copy,
+        is_whole: impl Fn(&W) -> bool + Copy,
+    ) -> Result<(HeaderMap, W), ClientError> {
+        let (limit, writer) = (call.timeout, &Mutex::new(None::<W>));
+        let unasked = || io::Error::other("the reply has only a part of the file");
+        let write = |bytes: &[u8]| writer.lock().as_mut().ok_or_else(unasked)?.write_all(bytes);
         let unwritable =
             |error| AttemptError::Final(ClientError::Unwritable { path: path.to_owned(), error });
         let download = &Mutex::new(Download::default());
@@ -194,27 +209,25 @@ impl Transport {
             _ => complete(request),
         };
         let receive = |mut response: Response| async move {
-            let file = if response.status() == StatusCode::PARTIAL_CONTENT {
-                tokio::fs::File::options().append(true).open(path).await
-            } else {
+            if response.status() != StatusCode::PARTIAL_CONTENT {
                 let (entity_tag, starts) =
                     (response.headers().get(ETAG).cloned(), download.lock().starts + 1);
                 *download.lock() = Download { entity_tag, bytes: 0, starts };
-                tokio::fs::File::create(path).await
-            };
-            let (mut file, bytes_before) = (file.map_err(unwritable)?, download.lock().bytes);
+                *writer.lock() = None;
+                *writer.lock() = Some(create().map_err(unwritable)?);
+            }
+            let bytes_before = download.lock().bytes;
             let has_length = response.content_length().is_some();
             let mut ending = loop {
                 match within(limit, response.chunk()).await {
                     Ok(Some(bytes)) => {
-                        file.write_all(&bytes).await.map_err(unwritable)?;
+                        write(&bytes).map_err(unwritable)?;
                         download.lock().bytes += bytes.len() as u64;
                     }
                     ending => break ending,
                 }
             };
-            file.flush().await.map_err(unwritable)?;
-            if ending.is_ok() && !has_length && !is_whole() {
+            if ending.is_ok() && !has_length && !writer.lock().as_ref().is_some_and(is_whole) {
                 ending = Err(AttemptError::Transient("the reply ended before the file did".into()));
             }
             let Download { bytes, starts, .. } = *download.lock();
@@ -230,7 +243,12 @@ impl Transport {
                 ending => ending.map(|_| response.headers().clone()),
             }
         };
-        self.send_and_receive(call, complete, receive).await
+        let headers = self.send_and_receive(call, complete, receive).await?;
+        let writer = writer.lock().take();
+        Ok((
+            headers,
+            writer.ok_or_else(|| ClientError::Unwritable { path: path.to_owned(), error: unasked() })?,
+        ))
     }
 
     async fn send_and_receive<T, Body: Future<Output = Result<T, AttemptError>>>(
@@ -473,7 +491,7 @@ pub(crate) fn safe_url(text: &str) -> Result<Url, ClientError> {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::{AsyncBufReadExt, BufReader};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
     use tokio::net::TcpListener;
 
     use super::*;

@@ -24,14 +24,14 @@ use trimtab_coordinator::SavedStep;
 use trimtab_data::{DataError, DataRoots, Dataset, with_post_processor};
 use trimtab_job::Job;
 use trimtab_job::export::{Run, TensorFile};
-use trimtab_model::weights::{ExportDtype, ExportFile, generation_config_json, tokenizer_config_json};
+use trimtab_model::weights::{ExportFile, generation_config_json, tokenizer_config_json};
 
 use super::Server;
 use super::budget::Work;
 use super::error::{ApiError, Path, Query};
 use super::lookup::{find_own, for_step};
 use super::users::authenticate;
-use crate::api::{EXPORTED_STEP_HEADER, ExportQuery, ROUNDED_BASE_HEADER, User};
+use crate::api::{EXPECTED_HASH_HEADER, EXPORTED_STEP_HEADER, ExportQuery, ROUNDED_BASE_HEADER, User};
 
 const CHUNKS_IN_FLIGHT: usize = 8;
 
@@ -43,6 +43,8 @@ struct Extent {
     first_byte: u64,
     /// Only the weights have one.
     entity_tag: Option<String>,
+    /// Only the untrained tensors have one.
+    expected_hash: Option<String>,
 }
 
 /// Download one file of a saved step as a Hugging Face model
@@ -50,7 +52,7 @@ struct Extent {
     get, path = "/v1/jobs/{job}/export/{file}",
     params(
         ("job" = String, Path),
-        ("file" = String, Path, description = "model.safetensors, config.json, generation_config.json, tokenizer.json, tokenizer_config.json, code, adapter_model.safetensors, adapter_config.json, or a side file of the base model such as preprocessor_config.json"),
+        ("file" = String, Path, description = "model.safetensors, untrained.safetensors, config.json, generation_config.json, tokenizer.json, tokenizer_config.json, code, adapter_model.safetensors, adapter_config.json, or a side file of the base model such as preprocessor_config.json"),
         ExportQuery,
     ),
     responses((
@@ -58,6 +60,7 @@ struct Extent {
         headers(
             ("trimtab-step" = u64, description = "The step that it is of"),
             ("trimtab-rounded-base" = String, description = "A weight of the adapters' base that the job has rounded to bfloat16, if there is one"),
+            ("trimtab-blake3" = String, description = "The hash that untrained.safetensors has unless the base model's folder has changed"),
         ),
     )),
 )]
@@ -66,7 +69,7 @@ pub(super) async fn export(
     caller: User,
     request_headers: HeaderMap,
     Path((job, name)): Path<(String, String)>,
-    Query(ExportQuery { step, dtype }): Query<ExportQuery>,
+    Query(query @ ExportQuery { step, .. }): Query<ExportQuery>,
 ) -> Result<Response, ApiError> {
     let leader = for_step(&server.leader()?, &job, step);
     let id = find_own(&leader, &caller, &job)?.id;
@@ -89,7 +92,7 @@ pub(super) async fn export(
             Some(saved) => saved,
             None => opener.open(&id, step).await?,
         });
-        let (extent, mut contents) = contents(&saved, &roots, file, dtype, &conditions).await?;
+        let (extent, mut contents) = contents(&saved, &roots, file, query, &conditions).await?;
         let is_adapter = matches!(file, ExportFile::AdapterWeights);
         let rounded = is_adapter.then(|| saved.job().rounded_base_weight(&roots)).flatten();
         let _ = opened.send((saved, extent, rounded));
@@ -98,7 +101,8 @@ pub(super) async fn export(
         {}
         Ok(())
     })));
-    let Ok((saved, Extent { file_bytes, first_byte, entity_tag }, rounded)) = has_opened.await else {
+    let Ok((saved, Extent { file_bytes, first_byte, entity_tag, expected_hash }, rounded)) = has_opened.await
+    else {
         reading.await.map_err(ApiError::internal)??;
         return Err(ApiError::internal("the export ended before it began"));
     };
@@ -124,7 +128,8 @@ pub(super) async fn export(
     let (range, entity_tag) =
         (range.map(|it| [(header::CONTENT_RANGE, it)]), entity_tag.map(|it| [(header::ETAG, it)]));
     let rounded = rounded.map(|it| [(ROUNDED_BASE_HEADER, it)]);
-    Ok((status, headers, range, entity_tag, rounded, Body::from_stream(contents)).into_response())
+    let hash = expected_hash.map(|it| [(EXPECTED_HASH_HEADER, it)]);
+    Ok((status, headers, range, entity_tag, rounded, hash, Body::from_stream(contents)).into_response())
 }
 
 /// A step that was held for a download, unless it can no longer be read.
@@ -144,7 +149,7 @@ async fn contents(
     saved: &Arc<SavedStep>,
     roots: &DataRoots,
     file: ExportFile,
-    dtype: ExportDtype,
+    ExportQuery { dtype, with_untrained, .. }: ExportQuery,
     conditions: &HeaderMap,
 ) -> Result<(Extent, Contents), ApiError> {
     let has_settings =
@@ -163,6 +168,9 @@ async fn contents(
                 .config_json(stop_tokens.clone(), saved.manifest().numerics)
                 .map_err(ApiError::internal)?;
             match file {
+                ExportFile::Config if with_untrained => {
+                    dtype.declared_in(base.with_prediction_layers(&config))
+                }
                 ExportFile::Config => dtype.declared_in(config),
                 _ => generation_config_json(&config, &base, &stop_tokens)
                     .ok_or_else(|| ApiError::not_found("the model has no settings for generation"))?,
@@ -190,6 +198,15 @@ async fn contents(
                 job.upload.as_ref().ok_or_else(|| ApiError::not_found("the job has no model.code"))?;
             String::from(upload.code.clone()).into_bytes()
         }
+        ExportFile::Untrained => {
+            let (file, hash) =
+                (job.untrained(roots).map_err(|error| ApiError::conflict(error.to_string()))?)
+                    .ok_or_else(|| ApiError::not_found("the job's base model has no untrained tensors"))?;
+            let extent =
+                Extent { file_bytes: file.bytes, first_byte: 0, entity_tag: None, expected_hash: Some(hash) };
+            let pieces = stream::iter(file.pieces()).map_ok(Bytes::from).map_err(ApiError::internal);
+            return Ok((extent, pieces.boxed()));
+        }
         ExportFile::AdapterConfig => job.adapter_config_json()?,
         ExportFile::Weights | ExportFile::AdapterWeights => {
             let tensors = match file {
@@ -212,11 +229,14 @@ async fn contents(
                 (run.start, skipped) = (run.start + bytes, skipped - bytes);
                 run.start < run.end
             });
-            let extent = Extent { file_bytes, first_byte, entity_tag: Some(entity_tag) };
+            let extent = Extent { file_bytes, first_byte, entity_tag: Some(entity_tag), expected_hash: None };
             return Ok((extent, once(header).chain(weights(saved.clone(), tensors, runs)).boxed()));
         }
     };
-    Ok((Extent { file_bytes: whole.len() as u64, first_byte: 0, entity_tag: None }, once(whole).boxed()))
+    Ok((
+        Extent { file_bytes: whole.len() as u64, first_byte: 0, entity_tag: None, expected_hash: None },
+        once(whole).boxed(),
+    ))
 }
 
 /// The chunks of the biases for which the class has no tensor, if all of them are zeros. Other programs refuse such tensors.

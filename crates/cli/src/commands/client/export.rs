@@ -12,8 +12,8 @@ use trimtab_model::torch::Code;
 use trimtab_model::weights::{
     ExportFile, ModelFolder, PROCESSOR_FILES, PROCESSOR_TEMPLATE_FILE, TOKENIZER_MODULE, side_files,
 };
-use trimtab_pool::ClientError;
 use trimtab_pool::api::{ExportQuery, SuspectSteps};
+use trimtab_pool::{Client, ClientError};
 
 use super::Target;
 use crate::output::Output;
@@ -33,17 +33,36 @@ pub struct Args {
     /// Write only the adapters of a job with [lora], for PEFT. Without this, they are merged into the model
     #[arg(long)]
     adapter: bool,
+    /// A larger model is written in shards of this size, with an index, as in transformers
+    #[arg(long, value_name = "SIZE", default_value = "50GB", value_parser = shard_bytes)]
+    max_shard_size: u64,
 }
 
-pub async fn run(Args { target, out, step, dtype, adapter }: Args, output: Output) -> Outcome {
+fn shard_bytes(text: &str) -> Result<u64, &'static str> {
+    let bytes = text.parse::<bytesize::ByteSize>().ok().map(|size| size.as_u64());
+    bytes.filter(|&bytes| bytes > 0).ok_or("write a size above zero, such as 5GB or 500MiB")
+}
+
+pub async fn run(
+    Args { target, out, step, dtype, adapter, max_shard_size }: Args,
+    output: Output,
+) -> Outcome {
     let staged = StagedFolder::create(&out).bad_input()?;
     let session = target.connect().await?;
     let job = target.find_step(&session.client, step).await?;
     let dtype = serde_json::from_value(dtype.into())?;
+    let query = ExportQuery { step, dtype, with_untrained: false };
+    let untrained = staged.path().join(ExportFile::Untrained.name());
+    let has_untrained = if adapter {
+        Ok(false)
+    } else {
+        fetch_untrained(&session.client, &job.id, query, &untrained).await?
+    };
+    let query = ExportQuery { with_untrained: has_untrained == Ok(true), ..query };
     let fetch = async |file: ExportFile, step| {
         session
             .client
-            .export(&job.id, file, ExportQuery { step, dtype }, &staged.path().join(file.name()))
+            .export(&job.id, file, ExportQuery { step, ..query }, &staged.path().join(file.name()))
             .await
     };
     let read_json = |file: ExportFile| -> Outcome<Value> {
@@ -59,7 +78,20 @@ pub async fn run(Args { target, out, step, dtype, adapter }: Args, output: Outpu
             format_args!("step {step} of {} is in {path}; load it with {call}", job.name),
         )
     };
-    let weights = fetch(if adapter { ExportFile::AdapterWeights } else { ExportFile::Weights }, step).await?;
+    let weights = if adapter {
+        fetch(ExportFile::AdapterWeights, step).await?
+    } else {
+        let untrained = query.with_untrained.then_some(&*untrained);
+        session.client.export_weights(&job.id, query, staged.path(), max_shard_size, untrained).await?
+    };
+    if untrained.exists() {
+        fs::remove_file(&untrained)?;
+    }
+    if let Err(problem) = has_untrained {
+        output.note(format_args!(
+            "warning: the export lacks the base model's layers for multi-token prediction or its vision tower: {problem}"
+        ));
+    }
     let step = weights.step;
     if let Some(name) = weights.rounded_base_weight {
         output.note(format_args!(
@@ -129,6 +161,27 @@ pub async fn run(Args { target, out, step, dtype, adapter }: Args, output: Outpu
     }
     staged.finish(ExportFile::Config.name())?;
     report(step, format!("{loader}.from_pretrained({path:?})")).await
+}
+
+/// Whether the file at `path` now has the base model's untrained tensors, or why it cannot. A lost folder must not lock the
+/// weights in.
+async fn fetch_untrained(
+    client: &Client,
+    id: &str,
+    query: ExportQuery,
+    path: &Path,
+) -> Outcome<Result<bool, String>> {
+    Ok(match client.export(id, ExportFile::Untrained, query, path).await {
+        Ok(file) => {
+            let hash = blake3::Hasher::new().update_reader(fs::File::open(path)?)?.finalize();
+            let is_same = file.expected_hash == Some(hash.to_string());
+            is_same.then_some(true).ok_or("its folder has changed since the job was submitted".to_owned())
+        }
+        Err(ClientError::Refused { status: 404 | 410, .. }) => Ok(false),
+        Err(ClientError::Refused { status: 409, message }) => Err(message),
+        Err(error @ ClientError::Unavailable { .. }) if path.exists() => Err(error.to_string()),
+        Err(error) => return Err(error.into()),
+    })
 }
 
 /// The module that a tokenizer's settings name, and the chat template where a processor looks for it.

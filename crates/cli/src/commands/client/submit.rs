@@ -218,6 +218,15 @@ fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython], ask
             ))
         })?,
     };
+    // The trial runs the job's schedules.
+    if spec.epochs.is_some() {
+        let data = trimtab_data::Dataset::open(&spec.data.path).map_err(|error| {
+            Failure::bad_input(format!(
+                "{error}; if only the pool has the data, set `steps` in place of `epochs`"
+            ))
+        })?;
+        spec.settle_epochs(&data).bad_input()?;
+    }
     let torch = spec.torch.clone().unwrap_or_default();
     let python =
         pythons.iter().find(|it| it.name == torch.environment).map_or("python3".as_ref(), |it| &*it.path);
