@@ -90,7 +90,7 @@ def test_an_export_keeps_every_chat_template_of_its_folder(tmp_path, place):
     trimtab.prepare(text, sources, vocab=300)
     published.save("glm-4.5", base)
     tokenizer = transformers.PreTrainedTokenizerFast(tokenizer_file=str(text / "tokenizer.json"))
-    tokenizer.chat_template = {name: name + TEMPLATE for name in ("default", "tool_use", "rag")}
+    tokenizer.chat_template = {name: name + TEMPLATE for name in ("default", "tool_use", "rag", "summary")}
     tokenizer.save_pretrained(base, save_jinja_files=place == "files")
     trimtab.prepare(data, sources, tokenizer=base)
     (tmp_path / "job.toml").write_text(

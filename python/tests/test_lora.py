@@ -1,6 +1,7 @@
 """Adapters and frozen weights on real hosts, against PEFT and stock transformers."""
 
 import json
+import shutil
 import sysconfig
 from fnmatch import fnmatch
 from pathlib import Path
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 import random_models
 import torch
-from peft import PeftModel, get_peft_model_state_dict
+from peft import LoraConfig, PeftModel, get_peft_model, get_peft_model_state_dict
 from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM
 
@@ -220,3 +221,61 @@ def test_an_adapter_is_refused_unless_it_holds_all_that_was_trained(cluster, roo
         job = cluster.submit(job_of(root, "glm4_moe") | keys | {"steps": 1}).wait(timeout=600)
         with pytest.raises(trimtab.TrimtabError, match=message):
             job.export(tmp_path, adapter=True)
+
+
+@pytest.mark.parametrize(
+    "family, settings",
+    [
+        ("qwen3_moe", dict(target_modules=["q_proj", "v_proj"])),
+        ("olmoe", dict(target_modules=["o_proj", "gate_proj", "up_proj", "down_proj"])),
+        ("mixtral", dict(target_modules=["k_proj"], target_parameters=["experts.down_proj"])),
+        ("granitemoe", dict(target_modules=[], target_parameters=["experts.gate_up_proj"])),
+    ],
+)
+def test_a_job_goes_on_from_an_adapter_of_peft(cluster, root, tmp_path, family, settings):
+    plain, adapter = job_of(root, family), root / f"adapter-{family}"
+    model = get_peft_model(random_models.load(plain["init.path"]), LoraConfig(r=3, lora_alpha=5, **settings))
+    for weight in (it for it in model.parameters() if it.requires_grad):
+        weight.detach().normal_(std=0.1)
+    model.save_pretrained(adapter)
+    keys = plain | {"init.adapter": adapter, "exchange.precision": "f32"}
+    job = cluster.submit(keys, hosts=3).wait(timeout=600)
+    job.export(tmp_path, adapter=True)
+
+    losses, _ = zip(*train(model, plain), strict=True)
+    assert list(job.steps().loss) == pytest.approx(losses, rel=1e-5)
+    assert (
+        distance(load_file(tmp_path / "adapter_model.safetensors"), get_peft_model_state_dict(model)) < 2e-3
+    )
+    shutil.rmtree(adapter)
+    assert cluster.submit(keys, id=job.id).status().digest == job.status().digest
+
+
+def test_an_adapter_that_peft_would_apply_otherwise_is_refused(cluster, root):
+    keys, adapter = job_of(root, "olmoe") | {"steps": 1}, root / "own-adapter"
+    cluster.submit(keys | {"lora.rank": 2}).wait(timeout=600).export(adapter, adapter=True)
+    keys["init.adapter"] = adapter
+    job = cluster.submit(keys).wait(timeout=600)
+    for other, complaint in [
+        ({"lora.alpha": 3}, "needs lora.rank = 2 and lora.alpha = 2"),
+        ({"lora.targets": ["q_proj"]}, "which the job's adapters lack; set lora.targets"),
+        ({"init.path": job_of(root, "olmoe", seed=2)["init.path"]}, "has no tensor .* name its own base"),
+        ({"init.path": adapter}, "holds an adapter; name it in init.adapter"),
+        ({"init.adapter": keys["init.path"]}, "`init.adapter`: .*adapter_config.json cannot be read"),
+    ]:
+        with pytest.raises(trimtab.BadInput, match=complaint):
+            cluster.submit(keys | other)
+    weights, settings = adapter / "adapter_model.safetensors", adapter / "adapter_config.json"
+    whole, declared = weights.read_bytes(), json.loads(settings.read_text())
+    weights.write_bytes(whole[:-4] + bytes(4))
+    with pytest.raises(trimtab.TrimtabError):
+        cluster.submit(keys, id=job.id)
+    weights.write_bytes(whole[:-4])
+    with pytest.raises(trimtab.BadInput, match="adapter_model.safetensors cannot be read"):
+        cluster.submit(keys)
+    weights.write_bytes(whole)
+    changes = {"use_dora": True, "use_rslora": True, "init_lora_weights": "pissa", "bias": "all", "novel": 1}
+    for key, value in (changes | {"alpha_pattern": {"q_proj": 9}, "peft_type": "IA3"}).items():
+        settings.write_text(json.dumps(declared | {key: value}))
+        with pytest.raises(trimtab.BadInput, match=f"has {key} = .*merge it"):
+            cluster.submit(keys)

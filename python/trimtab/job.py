@@ -195,7 +195,15 @@ class Job:
         """What has happened to the job lately: starts, faults, waits and changes of hosts."""
         return table(self._run("logs"), index="number", first_columns=["at", "level", "message"])
 
-    def export(self, out: Path, step: int | None = None, *, dtype: str = "f32", adapter: bool = False, max_shard_size: int | str | None = None) -> int:
+    def export(
+        self,
+        out: Path,
+        step: int | None = None,
+        *,
+        dtype: str = "f32",
+        adapter: bool = False,
+        max_shard_size: int | str | None = None,
+    ) -> int:
         """Writes a saved step, by default the newest, as a folder that transformers loads. Returns the step.
 
         `dtype` is `"f32"` or `"bf16"`. With `adapter`, the folder has only the job's adapters, for PEFT.

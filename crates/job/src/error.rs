@@ -44,6 +44,9 @@ pub enum JobError {
     /// The folder of initial weights cannot be read.
     #[error("`init.path`: {0}")]
     Init(trimtab_model::weights::FolderError),
+    /// The folder of initial adapters cannot be used.
+    #[error("`init.adapter`: {0}")]
+    Adapter(trimtab_model::weights::FolderError),
 }
 
 impl JobError {
@@ -51,7 +54,7 @@ impl JobError {
     pub fn is_outage(&self) -> bool {
         match self {
             Self::Data(error) => error.is_outage(),
-            Self::Init(error) => error.is_outage,
+            Self::Init(error) | Self::Adapter(error) => error.is_outage,
             _ => false,
         }
     }

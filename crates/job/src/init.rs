@@ -11,11 +11,12 @@ use serde::{Deserialize, Serialize};
 use toml::Value;
 use trimtab_data::pretrained::TEMPLATES_FOLDER;
 use trimtab_data::{DataRoots, Dataset, Opener, canonical_s3_url, is_s3};
-use trimtab_model::ModelConfig;
 use trimtab_model::hugging_face::plain_config;
 use trimtab_model::weights::{
-    AdaptedFolder, BaseModel, FolderFile, ModelFolder, OpenFile, TensorList, UntrainedFile, with_twin_experts,
+    AdaptedFolder, AdapterFolder, BaseModel, FolderFile, ModelFolder, OpenFile, TensorList, UntrainedFile,
+    with_twin_experts,
 };
+use trimtab_model::{ModelConfig, ModelLayout};
 
 use crate::earlier_exports::ExportChanges;
 use crate::{Job, JobError, JobSpec, init_tokenizer};
@@ -24,13 +25,15 @@ const HEAD: &str = "lm_head.weight";
 const EMBEDDING: &str = "model.embed_tokens.weight";
 
 /// Where a job's initial weights and biases come from.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct InitConfig {
     /// A Hugging Face folder, such as `trimtab export` writes. It may be on S3.
     pub path: PathBuf,
     /// The digest that the weights must have. Binding fills it in.
     pub digest: Option<String>,
+    /// A PEFT folder with the adapters to go on from. The digest covers them too.
+    pub adapter: Option<PathBuf>,
 }
 
 impl JobSpec {
@@ -194,6 +197,22 @@ impl InitConfig {
         Ok(open()?.into_published(&spec.model))
     }
 
+    /// Opens the folder of the adapters, if there is one, and checks that they are the job's.
+    pub(crate) fn open_adapter(
+        &self,
+        spec: &JobSpec,
+        vocab: usize,
+        opener: &Opener,
+    ) -> Result<Option<(AdapterFolder, ModelLayout)>, JobError> {
+        let Some(path) = &self.adapter else { return Ok(None) };
+        let folder = AdapterFolder::open(path, open_file(opener)).map_err(JobError::Adapter)?;
+        let lora =
+            spec.lora.as_ref().ok_or_else(|| JobError::key("init.adapter", "needs [lora]; add that"))?;
+        let layout = ModelLayout::new(&spec.model, vocab).for_training(&spec.model, Some(lora), false);
+        folder.check_fits(lora, &layout, spec.model.experts).map_err(JobError::Adapter)?;
+        Ok(Some((folder, layout)))
+    }
+
     /// Fails unless a job's model can start from the weights of another. Each comes with its vocabulary's size.
     fn check_sizes(
         (model, vocab): (&ModelConfig, usize),
@@ -226,8 +245,9 @@ impl InitConfig {
             return Ok(());
         };
         let problem = format!(
-            "({}) holds weights with digest {found:.12}, and the job's have {expected:.12}; put those back",
-            self.path.display()
+            "({}){} holds weights with digest {found:.12}, and the job's have {expected:.12}; put those back",
+            self.path.display(),
+            if self.adapter.is_some() { " with `init.adapter`" } else { "" }
         );
         Err(JobError::key("init.path", problem))
     }
@@ -257,7 +277,10 @@ impl InitConfig {
             }
             model.check_format_of(folder)?;
         }
-        let sum = folder.sum(tensors.clone())?;
+        let adapter = self.open_adapter(spec, data.vocab(), data.opener())?;
+        let of_adapter = adapter.map(|(folder, layout)| folder.sum(&layout, spec.model.experts));
+        let sum = of_adapter.transpose().map_err(JobError::Adapter)?.unwrap_or_default()
+            + folder.sum(tensors.clone())?;
         match &own_model {
             Some(model) => model.check_tensors_of(folder)?,
             None => {
@@ -273,10 +296,13 @@ impl InitConfig {
         let as_before = admitted.filter(|before| changes.reading_for(before, folder, sum).is_ok());
         let digest = as_before.and_then(|before| before.digest.clone()).unwrap_or_else(|| sum.digest());
         self.check_digest(&digest)?;
-        let path = canonical_s3_url(&self.path).or_else(|| data.opener().canonicalize(&self.path).ok());
-        let path = path.filter(|path| path.to_str().is_some());
-        let path = path.ok_or_else(|| JobError::key("init.path", "must be a folder with a UTF-8 path"))?;
-        Ok(Self { path, digest: Some(digest) })
+        let canonical = |key, path: &Path| {
+            let path = canonical_s3_url(path).or_else(|| data.opener().canonicalize(path).ok());
+            path.filter(|path| path.to_str().is_some())
+                .ok_or_else(|| JobError::key(key, "must be a folder with a UTF-8 path"))
+        };
+        let adapter = self.adapter.as_ref().map(|path| canonical("init.adapter", path)).transpose()?;
+        Ok(Self { path: canonical("init.path", &self.path)?, digest: Some(digest), adapter })
     }
 }
 

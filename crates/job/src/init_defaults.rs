@@ -13,7 +13,7 @@ use toml::{Table, Value};
 use trimtab_balance::{BalanceConfig, ControllerKind};
 use trimtab_model::torch::{STOCK_CODE, stock_config};
 use trimtab_model::weights::check_needs_no_code;
-use trimtab_model::{Family, ModelConfig, OptimizerConfig, hugging_face};
+use trimtab_model::{Family, LoraConfig, ModelConfig, OptimizerConfig, hugging_face};
 
 use crate::{JobError, JobSpec};
 
@@ -25,6 +25,18 @@ const ADAPTER_RATE: f64 = 2e-4;
 /// The `init.path` of a job file that has not been checked yet.
 pub(crate) fn named_folder(job: &Table) -> Option<&Path> {
     job.get("init")?.get("path")?.as_str().map(Path::new)
+}
+
+/// Its `init.adapter`.
+pub(crate) fn named_adapter(job: &Table) -> Option<&Path> {
+    job.get("init")?.get("adapter")?.as_str().map(Path::new)
+}
+
+/// Adds the keys of `lora` that a job file with an `init.adapter` leaves out.
+pub(crate) fn fill_in_lora(job: &mut Table, lora: &LoraConfig) {
+    for (key, value) in Table::try_from(lora).expect("it has been checked") {
+        set_default(job, "lora", &key, value);
+    }
 }
 
 /// Adds to a job file that has an `init.path`. `config` is that folder's `config.json`, if this machine can read it.

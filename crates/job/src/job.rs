@@ -77,6 +77,7 @@ impl Job {
         job.spec.data.path.clone_from(&found.data.path);
         if let (Some(init), Some(found)) = (&mut job.spec.init, &found.init) {
             init.path.clone_from(&found.path);
+            init.adapter.clone_from(&found.adapter);
         }
         for (name, path) in &mut job.spec.eval.sets {
             let is_same =
@@ -199,7 +200,8 @@ impl Job {
 
     /// For the folders that the job is bound to.
     pub(crate) fn opener(&self, roots: &DataRoots) -> trimtab_data::Opener {
-        let bound = [&self.spec.data.path].into_iter().chain(self.spec.init.iter().map(|init| &init.path));
+        let init = self.spec.init.iter().flat_map(|init| [&init.path].into_iter().chain(&init.adapter));
+        let bound = [&self.spec.data.path].into_iter().chain(init);
         roots.opener_for(bound.chain(self.spec.eval.sets.values()).cloned().collect())
     }
 

@@ -143,6 +143,7 @@ impl JobSpec {
     /// The first protocol whose processes can read all its keys, unless those of protocol 14 can.
     pub fn protocol_needed(&self) -> Option<u32> {
         let has_keys_of_protocol_16 = self.data.doubt.is_some()
+            || self.init.as_ref().is_some_and(|init| init.adapter.is_some())
             || self.base.as_ref().is_some_and(BaseModel::has_side_files)
             || self.base.iter().flat_map(|base| &base.adapted).any(|it| it.rope_scaling.is_some())
             || self.model.family == Some(Family::Glm4MoeLite);
@@ -196,11 +197,12 @@ impl JobSpec {
 
     /// The folders that the job reads, each with its key.
     pub fn paths_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut PathBuf)> {
-        let init = self.init.as_mut().map(|init| &mut init.path);
+        let (init, adapter) = self.init.as_mut().map(|init| (&mut init.path, init.adapter.as_mut())).unzip();
         let sets = self.eval.sets.values_mut().map(|path| ("eval.sets", path));
         [("data.path", &mut self.data.path)]
             .into_iter()
             .chain(init.map(|path| ("init.path", path)))
+            .chain(adapter.flatten().map(|path| ("init.adapter", path)))
             .chain(sets)
     }
 

@@ -1,7 +1,9 @@
 //! A job's weights as the tensors of a model folder, and reading those that its `[init]` section names.
 
 use trimtab_data::Opener;
-use trimtab_model::weights::{ModelFolder, OwnModel, TensorList, TensorSum, Vector, with_twin_experts};
+use trimtab_model::weights::{
+    AdapterFolder, ModelFolder, OwnModel, TensorList, TensorSum, Vector, with_twin_experts,
+};
 use trimtab_model::{ChunkId, ModelConfig, ModelLayout, Role, hugging_face};
 
 use crate::earlier_exports::ExportChanges;
@@ -58,7 +60,8 @@ impl Job {
             None => Layout::Native(self.native().layout()),
         };
         let changes = ExportChanges::of(&self.spec, self.vocab, &folder)?;
-        Ok(Some(Import { init, folder, changes, model: self.spec.model.clone(), layout }))
+        let adapter = init.open_adapter(&self.spec, self.vocab, opener)?.map(|(folder, _)| folder);
+        Ok(Some(Import { init, folder, adapter, changes, model: self.spec.model.clone(), layout }))
     }
 }
 
@@ -67,6 +70,7 @@ impl Job {
 pub struct Import {
     init: InitConfig,
     folder: ModelFolder,
+    adapter: Option<AdapterFolder>,
     changes: ExportChanges,
     model: ModelConfig,
     layout: Layout,
@@ -80,14 +84,26 @@ enum Layout {
 }
 
 impl Import {
-    /// Whether the folder has a chunk's weights. Adapters are drawn from the seed.
+    /// Whether the folders have a chunk's weights. Without `init.adapter`, adapters are drawn from the seed.
     pub fn has(&self, chunk: ChunkId) -> bool {
-        let Layout::Native(layout) = &self.layout else { return true };
-        !layout.places_in(chunk).any(|(tensor, ..)| tensor.role.is_of_adapter())
+        self.adapter.is_some() || !self.is_of_adapters(chunk)
+    }
+
+    fn is_of_adapters(&self, chunk: ChunkId) -> bool {
+        let Layout::Native(layout) = &self.layout else { return false };
+        layout.places_in(chunk).any(|(tensor, ..)| tensor.role.is_of_adapter())
     }
 
     /// Reads exactly the weights of one chunk.
     pub fn weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<ImportSum, JobError> {
+        if let (Layout::Native(layout), Some(adapter)) = (&self.layout, &self.adapter)
+            && self.is_of_adapters(chunk)
+        {
+            return Ok(adapter
+                .read(layout, self.model.experts, chunk, weights)
+                .map_err(JobError::Adapter)?
+                .0);
+        }
         match (&self.layout, chunk) {
             (Layout::Native(layout), _) => {
                 let mut sum = TensorSum::default();

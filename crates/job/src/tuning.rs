@@ -44,6 +44,11 @@ impl JobSpec {
     }
 
     pub(crate) fn check_tuning_keys(&self) -> Result<(), JobError> {
+        if self.model.code.is_some() && self.init.as_ref().is_some_and(|init| init.adapter.is_some()) {
+            let problem = "is for the families of the built-in engine, and this model runs in the PyTorch engine: merge \
+                           the adapter into its base with PEFT, and start from that model";
+            return Err(JobError::key("init.adapter", problem));
+        }
         let key = match (&self.lora, self.model.freeze.is_empty()) {
             (None, true) => return Ok(()),
             (None, false) => "model.freeze",
@@ -105,7 +110,8 @@ impl Job {
         let in_f32 = self.spec.model.frozen_in_f32.unwrap_or_default();
         let (_, base) = self.separable_adapters().ok().filter(|_| in_f32 != FrozenInF32::All)?;
         // A fork has no `[init]`.
-        let init = self.spec.init.clone().unwrap_or(InitConfig { path: base.path.clone(), digest: None });
+        let init =
+            self.spec.init.clone().unwrap_or(InitConfig { path: base.path.clone(), ..Default::default() });
         let folder = init.open(&self.spec, self.vocab, &self.opener(roots)).ok()?;
         let layout = self.native().layout();
         let is_rounded = |(name, shape): &(String, Vec<usize>)| {

@@ -52,7 +52,7 @@ fn the_chunks_are_an_exports_body_and_their_sum_shows_any_change() {
     fs::write(folder.path().join(ExportFile::Config.name()), job.config_json(None, 0).unwrap()).unwrap();
     let digest =
         ModelFolder::open(folder.path()).unwrap().sum(job.spec.tensors(job.vocab).unwrap()).unwrap().digest();
-    job.spec.init = Some(InitConfig { path: folder.path().into(), digest: Some(digest) });
+    job.spec.init = Some(InitConfig { path: folder.path().into(), digest: Some(digest), adapter: None });
 
     let (import, (read, sum)) = (job.import(&Default::default()).unwrap().unwrap(), read_all(&job));
     assert!(read == values);
@@ -78,7 +78,10 @@ fn only_a_new_job_is_refused_for_a_folder_whose_meaning_is_in_doubt() {
     write(ExportFile::Weights.name(), &weights);
     let config = source.config_json(None, 0).unwrap();
     write(ExportFile::Config.name(), config.as_ref());
-    let spec = JobSpec { init: Some(InitConfig { path: folder.path().into(), digest: None }), ..source.spec };
+    let spec = JobSpec {
+        init: Some(InitConfig { path: folder.path().into(), digest: None, adapter: None }),
+        ..source.spec
+    };
     let admitted = Job::bind(spec.clone(), &data).unwrap();
 
     let unknown_key = str::from_utf8(config.as_ref()).unwrap().replacen('{', r#"{"fixed": true,"#, 1);

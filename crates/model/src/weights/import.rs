@@ -111,9 +111,17 @@ impl ModelFolder {
 
     /// The same, with every file opened by `open`.
     pub fn open_with(path: &Path, open: OpenFile) -> Result<Self, FolderError> {
+        Self::open_files(path, shard_names(path, &open)?, open)
+    }
+
+    pub(super) fn open_files(
+        path: &Path,
+        names: BTreeSet<String>,
+        open: OpenFile,
+    ) -> Result<Self, FolderError> {
         let (mut shards, mut tensors, mut repeated) = (Vec::new(), BTreeMap::new(), None);
         let mut room = HeaderRoom::default();
-        for name in shard_names(path, &open)? {
+        for name in names {
             let path = path.join(name);
             let (file, data_offset, metadata) =
                 open(&path).and_then(|file| read_header(file, &mut room)).map_err(unreadable(&path))?;
@@ -196,7 +204,19 @@ impl ModelFolder {
 
     /// Reads only `config.json`, whatever it describes.
     pub fn config_in(path: &Path, open: &OpenFile) -> Result<Value, FolderError> {
-        let file = path.join(ExportFile::Config.name());
+        Self::json_in(path, ExportFile::Config, open).map_err(|error| {
+            let problem = "holds an adapter; name it in init.adapter, and its base model in init.path";
+            let is_adapter = error.is_missing && has_file(path, ADAPTER_FILE, open).unwrap_or(false);
+            if is_adapter {
+                FolderError { is_missing: true, ..FolderError::new(path, problem) }
+            } else {
+                error
+            }
+        })
+    }
+
+    pub(super) fn json_in(path: &Path, file: ExportFile, open: &OpenFile) -> Result<Value, FolderError> {
+        let file = path.join(file.name());
         open(&file).and_then(read_json).map_err(unreadable(&file))
     }
 

@@ -2,6 +2,7 @@
 //!
 //! Neither direction holds a whole model in memory. Exporting what was imported gives the same bytes.
 
+mod adapter_folder;
 mod base;
 mod digest;
 mod export;
@@ -20,6 +21,7 @@ mod upcycle;
 use std::path::{Path, PathBuf};
 
 use crate::{Layout, ModelConfig, ModelLayout, Role};
+pub use adapter_folder::AdapterFolder;
 pub use base::{AdaptedFolder, BaseModel};
 pub use digest::TensorSum;
 pub use export::{

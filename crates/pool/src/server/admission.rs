@@ -108,11 +108,12 @@ fn bind(
         open_checked(roots, key, path, earlier, &[]).map(|set| set.path().to_owned())
     })?;
     // The folder that a job is bound to may be gone.
-    let bound = earlier.and_then(|job| job.spec.init.as_ref()).map(|init| &init.path);
-    if let Some(path) = spec.init.as_mut().map(|init| &mut init.path).filter(|path| Some(&**path) != bound) {
-        *path = resolve(roots, "init.path", path)?;
+    let mut earlier_spec = earlier.map(|job| job.spec.clone());
+    let bound = Vec::from_iter(earlier_spec.iter_mut().flat_map(JobSpec::paths_mut));
+    for (key, path) in spec.paths_mut().filter(|it| it.0.starts_with("init.") && !bound.contains(it)) {
+        *path = resolve(roots, key, path)?;
         if is_private(&path.canonicalize().unwrap_or_default()) {
-            return Err(ApiError::forbidden("`init.path` holds the initial weights of another job"));
+            return Err(ApiError::forbidden(format!("`{key}` holds the initial weights of another job")));
         }
     }
     let job = Job { upload, ..Job::bind_again(spec, &data, earlier)? };

@@ -102,8 +102,9 @@ fn check_same_inputs(member: &JobView, job: &Job, sweep: &str) -> Result<(), Api
     let theirs = &member.submission.job;
     // The digest of initial weights covers only the tensors that the model takes.
     let varies_the_model = |job: &Job| job.spec.swept_values().keys().any(|key| key.starts_with("model"));
-    let takes_the_same =
-        theirs.spec.model == job.spec.model || !(varies_the_model(job) || varies_the_model(theirs));
+    let adapter = |job: &Job| job.spec.init.as_ref().and_then(|init| init.adapter.clone());
+    let takes_the_same = adapter(theirs) == adapter(job)
+        && (theirs.spec.model == job.spec.model || !(varies_the_model(job) || varies_the_model(theirs)));
     let is_comparable =
         |path: &Path| takes_the_same || job.spec.init.as_ref().is_none_or(|init| init.path != path);
     let earlier = digests_by_path(theirs);
