@@ -230,6 +230,11 @@ def test_an_adapter_is_refused_unless_it_holds_all_that_was_trained(cluster, roo
         ("olmoe", dict(target_modules=["o_proj", "gate_proj", "up_proj", "down_proj"])),
         ("mixtral", dict(target_modules=["k_proj"], target_parameters=["experts.down_proj"])),
         ("granitemoe", dict(target_modules=[], target_parameters=["experts.gate_up_proj"])),
+        ("ernie4_5_moe", dict(target_modules=["q_proj"], modules_to_save=["embed_tokens", "lm_head"])),
+        (
+            "glm4_moe",
+            dict(target_modules=["q_proj"], modules_to_save=["embed_tokens"], ensure_weight_tying=True),
+        ),
     ],
 )
 def test_a_job_goes_on_from_an_adapter_of_peft(cluster, root, tmp_path, family, settings):
@@ -245,8 +250,12 @@ def test_a_job_goes_on_from_an_adapter_of_peft(cluster, root, tmp_path, family, 
     losses, _ = zip(*train(model, plain), strict=True)
     assert list(job.steps().loss) == pytest.approx(losses, rel=1e-5)
     assert (
-        distance(load_file(tmp_path / "adapter_model.safetensors"), get_peft_model_state_dict(model)) < 2e-3
+        distance(load_file(tmp_path / "last" / "adapter_model.safetensors"), get_peft_model_state_dict(model))
+        < 2e-3
     )
+    beside = PeftModel.from_pretrained(random_models.load(plain["init.path"]), tmp_path / "last")
+    merged = random_models.load(tmp_path / "merged")
+    torch.testing.assert_close(merged(TOKENS).logits, beside(input_ids=TOKENS).logits, atol=1e-4, rtol=0)
     shutil.rmtree(adapter)
     assert cluster.submit(keys, id=job.id).status().digest == job.status().digest
 

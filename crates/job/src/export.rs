@@ -1,7 +1,7 @@
 //! Saved chunks on their way out to a Hugging Face folder. The optimizer's state stays behind.
 //!
 //! A file is made in *pieces*, of which each needs only a few chunks. A piece of the model is one chunk, with any adapters added
-//! to it. A piece of the adapters' own file is those of one bucket.
+//! to it. A piece of the adapters' own file is those of one bucket, or after those a chunk of the trained embedding or head.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,7 +11,8 @@ use crate::{Job, JobError};
 use bytes::Bytes;
 use trimtab_balance::Controller;
 use trimtab_model::weights::{
-    AdapterGroup, ExportDtype, TensorList, Vector, safetensors_header, twin_tensors, with_twin_experts,
+    AdapterGroup, ExportDtype, TensorList, Vector, name_in_peft, safetensors_header, twin_tensors,
+    with_twin_experts,
 };
 use trimtab_model::{ChunkId, ModelLayout, Role};
 
@@ -93,25 +94,44 @@ impl TensorFile {
             runs.push(Run::new((piece, 0..values), self.dtype));
             tensors.extend(of_piece);
         }
+        let layout = self.layout.as_ref().expect("the job has adapters");
+        // PEFT wants a tied head under both its names.
+        let tied =
+            layout.trained_tables().filter(|_| layout.has_tied_head()).map(|it| (it, "lm_head.weight"));
+        for (table, name) in layout.trained_tables().map(|it| (it, &*it.name)).chain(tied) {
+            let dense =
+                (0..layout.stages.len()).flat_map(|stage| self.chunks.of_bucket(Bucket::Stage(stage)));
+            let parts = |chunk| layout.places_in(self.chunks.id(chunk)).map(move |place| (chunk, place));
+            let own = dense.flat_map(parts).filter(|(_, (tensor, ..))| tensor.name == table.name);
+            runs.extend(
+                own.map(|(chunk, (_, values, _))| Run::new((self.buckets() + chunk, values), self.dtype)),
+            );
+            tensors.push((name_in_peft(name), table.shape.clone()));
+        }
         let (header, file_bytes) = safetensors_header(tensors, |_| self.dtype);
         Ok((header, file_bytes, runs))
     }
 
     /// The chunk that a piece is made from, beside its adapters.
     pub fn chunk_of(&self, piece: u32) -> Option<u32> {
-        (!self.has_only_adapters).then_some(piece)
+        piece.checked_sub(if self.has_only_adapters { self.buckets() } else { 0 })
+    }
+
+    fn buckets(&self) -> u32 {
+        self.chunks.buckets().count() as u32
     }
 
     /// The chunks of the adapters that a piece needs. Neighbouring pieces often need the same.
     pub fn adapters_of(&self, piece: u32) -> Vec<u32> {
+        let Some(layout) = &self.layout else { return Vec::new() };
         let among = match self.chunks.get(piece) {
-            _ if self.layout.is_none() => 0..0,
+            _ if self.has_only_adapters && piece >= self.buckets() => 0..0,
             _ if self.has_only_adapters => self.chunks.of_bucket(Bucket::at(piece as usize)),
             Some(Content::Model(ChunkId::Expert { layer, expert })) => self.chunks.of_expert(layer, expert),
             Some(Content::Model(id)) => self.chunks.of_bucket(Bucket::of(id)),
             _ => 0..0,
         };
-        among.filter(|&chunk| !self.chunks.is_frozen(chunk)).collect()
+        among.filter(|&chunk| layout.is_of_adapters(self.chunks.id(chunk))).collect()
     }
 
     /// The weights in a saved chunk of the model.
@@ -138,7 +158,10 @@ impl TensorFile {
 
     fn values(&self, piece: u32, saved: &[u8], adapters: &[f32]) -> Result<Vec<f32>, ExportError> {
         Ok(match self.chunks.get(piece) {
-            _ if self.has_only_adapters => self.group(piece).values(adapters),
+            _ if self.has_only_adapters => match self.chunk_of(piece) {
+                Some(chunk) => self.weights(chunk, saved)?,
+                None => self.group(piece).values(adapters),
+            },
             Some(Content::Controller { layer }) => {
                 let controller =
                     Controller::from_bytes(&self.job.spec.balance, self.job.controller_shape(layer), saved);

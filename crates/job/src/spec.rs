@@ -143,6 +143,7 @@ impl JobSpec {
     /// The first protocol whose processes can read all its keys, unless those of protocol 14 can.
     pub fn protocol_needed(&self) -> Option<u32> {
         let has_keys_of_protocol_16 = self.data.doubt.is_some()
+            || self.lora.as_ref().is_some_and(|lora| !lora.modules_to_save.is_empty())
             || self.init.as_ref().is_some_and(|init| init.adapter.is_some())
             || self.base.as_ref().is_some_and(BaseModel::has_side_files)
             || self.base.iter().flat_map(|base| &base.adapted).any(|it| it.rope_scaling.is_some())

@@ -86,30 +86,26 @@ enum Layout {
 impl Import {
     /// Whether the folders have a chunk's weights. Without `init.adapter`, adapters are drawn from the seed.
     pub fn has(&self, chunk: ChunkId) -> bool {
-        self.adapter.is_some() || !self.is_of_adapters(chunk)
-    }
-
-    fn is_of_adapters(&self, chunk: ChunkId) -> bool {
-        let Layout::Native(layout) = &self.layout else { return false };
-        layout.places_in(chunk).any(|(tensor, ..)| tensor.role.is_of_adapter())
+        let Layout::Native(layout) = &self.layout else { return true };
+        self.adapter.is_some() || !layout.is_of_adapters(chunk)
     }
 
     /// Reads exactly the weights of one chunk.
     pub fn weights(&self, chunk: ChunkId, weights: &mut [f32]) -> Result<ImportSum, JobError> {
-        if let (Layout::Native(layout), Some(adapter)) = (&self.layout, &self.adapter)
-            && self.is_of_adapters(chunk)
-        {
-            return Ok(adapter
-                .read(layout, self.model.experts, chunk, weights)
-                .map_err(JobError::Adapter)?
-                .0);
-        }
         match (&self.layout, chunk) {
             (Layout::Native(layout), _) => {
                 let mut sum = TensorSum::default();
-                for part in layout.parts_of(chunk).filter(|part| part.role != Role::RouterInput) {
+                for part in layout
+                    .parts_of(chunk)
+                    .filter(|it| it.role != Role::RouterInput && !it.role.is_of_adapter())
+                {
                     sum +=
                         self.folder.read(&part.name, &part.shape, part.first, &mut weights[part.in_chunk])?;
+                }
+                if let Some(adapter) = &self.adapter {
+                    sum += adapter
+                        .read(layout, self.model.experts, chunk, weights)
+                        .map_err(JobError::Adapter)?;
                 }
                 Ok(sum.0)
             }

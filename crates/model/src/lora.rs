@@ -12,6 +12,8 @@ use crate::ConfigError;
 use crate::config::require;
 
 const RANK_MAX: usize = 512;
+pub(crate) const EMBEDDING: &str = "embed_tokens";
+pub(crate) const HEAD: &str = "lm_head";
 const NAMES_MAX: usize = 64;
 const NAME_BYTES_MAX: usize = 128;
 
@@ -25,11 +27,14 @@ pub struct LoraConfig {
     pub alpha: Option<f64>,
     /// The ends of the names of the modules that get adapters. Without it, all projections do.
     pub targets: Option<Vec<String>>,
+    /// As in PEFT, modules that are trained whole and saved with the adapters. Only the embedding and the head can be.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub modules_to_save: Vec<String>,
 }
 
 impl Default for LoraConfig {
     fn default() -> Self {
-        Self { rank: 8, alpha: None, targets: None }
+        Self { rank: 8, alpha: None, targets: None, modules_to_save: Vec::new() }
     }
 }
 
@@ -44,6 +49,9 @@ impl LoraConfig {
         )?;
         let remedy = format!("is {alpha}: set it above 0, such as twice lora.rank");
         require(alpha > 0.0 && (alpha as f32).is_normal(), "lora.alpha", remedy)?;
+        let saved = &self.modules_to_save;
+        let is_known = saved.len() <= 2 && saved.iter().all(|it| it == EMBEDDING || it == HEAD);
+        require(is_known, "lora.modules_to_save", format!("may have only {EMBEDDING:?} and {HEAD:?}"))?;
         let Some(targets) = &self.targets else { return Ok(()) };
         require(
             !targets.is_empty(),
@@ -51,6 +59,16 @@ impl LoraConfig {
             "is empty: name a module, such as \"q_proj\", or leave it out".into(),
         )?;
         check_names("lora.targets", targets)
+    }
+
+    /// Whether the tensor of this name is trained whole. An embedding that `is_tied` is the head too.
+    pub(crate) fn saves(&self, tensor: &str, is_tied: bool) -> bool {
+        let names = |module: &str| self.modules_to_save.iter().any(|it| it == module);
+        match tensor {
+            "model.embed_tokens.weight" => names(EMBEDDING) || is_tied && names(HEAD),
+            "lm_head.weight" => names(HEAD),
+            _ => false,
+        }
     }
 
     /// PEFT's `lora_alpha`.

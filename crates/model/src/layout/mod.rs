@@ -261,7 +261,7 @@ impl ModelLayout {
         };
         let in_f32 = config.frozen_in_f32.unwrap_or_default();
         if let Some(lora) = lora {
-            self.freeze(|_| true, in_f32);
+            self.freeze(|name| !lora.saves(name, config.tie_embeddings), in_f32);
             self.add_adapters(lora);
         } else if !config.freeze.is_empty() {
             let patterns = config.freeze_patterns().expect("the configuration is valid");

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Layout, ModelLayout, Role, Tensor, span};
 use crate::config::require;
 use crate::families::Tensors;
-use crate::lora::check_names;
+use crate::lora::{EMBEDDING, HEAD, check_names};
 use crate::{Adapter, ChunkId, ConfigError, LoraConfig, ModelConfig, weights};
 
 const FREEZE: &str = "model.freeze";
@@ -116,6 +116,21 @@ impl ModelLayout {
         tensors
     }
 
+    /// The embedding and the head, as far as they are trained.
+    pub fn trained_tables(&self) -> impl Iterator<Item = &Tensor> {
+        self.dense_tensors().filter(|tensor| tensor.role == Role::Vocabulary && !tensor.is_frozen)
+    }
+
+    /// Whether the head is the embedding.
+    pub fn has_tied_head(&self) -> bool {
+        self.head == (0, self.embedding)
+    }
+
+    /// Whether a chunk holds adapters. It then holds nothing else.
+    pub fn is_of_adapters(&self, chunk: ChunkId) -> bool {
+        self.places_in(chunk).any(|(tensor, ..)| tensor.role.is_of_adapter())
+    }
+
     /// The routers' matrices.
     pub fn routers(&self) -> impl Iterator<Item = &Tensor> {
         self.dense_tensors().filter(|tensor| tensor.role == Role::Router)
@@ -176,8 +191,11 @@ impl ModelLayout {
             let known =
                 std::collections::BTreeSet::from_iter(modules.iter().filter_map(|it| it.rsplit('.').next()));
             let known = Vec::from_iter(known).join(", ");
-            let remedy =
-                format!("has {target:?}, which is no projection of this model: choose among {known}");
+            let remedy = match target.rsplit('.').next() {
+                Some(EMBEDDING | HEAD) => "name it in lora.modules_to_save, which trains it whole".to_owned(),
+                _ => format!("choose among {known}"),
+            };
+            let remedy = format!("has {target:?}, which is no projection of this model: {remedy}");
             return Err(ConfigError { key: TARGETS, remedy });
         }
         let [gate, up, ..] = self.named_in_experts(lora);

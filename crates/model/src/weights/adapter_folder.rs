@@ -12,11 +12,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde_json::Value;
 
-use super::{AdapterGroup, ExportFile, FolderError, ModelFolder, OpenFile, TensorList, TensorSum};
-use crate::{ChunkId, LoraConfig, ModelLayout, Role};
+use super::{
+    AdapterGroup, ExportFile, FolderError, ModelFolder, OpenFile, TensorList, TensorSum, name_in_peft,
+};
+use crate::{ChunkId, LoraConfig, ModelLayout, Role, TensorPart};
 
 /// These say where adapters are, which the tensors show too, or change nothing in what they compute.
-const IDLE_KEYS: [&str; 17] = [
+const IDLE_KEYS: [&str; 19] = [
     "auto_mapping",
     "base_model_name_or_path",
     "ensure_weight_tying",
@@ -27,6 +29,8 @@ const IDLE_KEYS: [&str; 17] = [
     "lora_alpha",
     "lora_dropout",
     "megatron_core",
+    "modules_to_save",
+    "modules_to_tie",
     "peft_version",
     "qalora_group_size",
     "r",
@@ -48,6 +52,8 @@ pub struct AdapterFolder {
     folder: ModelFolder,
     /// The section that has these adapters.
     pub lora: LoraConfig,
+    /// Whether PEFT keeps a trained embedding tied to the head.
+    keeps_tie: bool,
     /// The last `B` of routed experts that were read. Each expert has values all over those.
     kept: Mutex<VecDeque<(String, Arc<Vec<f32>>)>>,
 }
@@ -59,7 +65,7 @@ impl AdapterFolder {
         let folder =
             ModelFolder::open_files(path, [ExportFile::AdapterWeights.name().to_owned()].into(), open)?;
         let lora = lora_of(&config, &folder).map_err(|problem| folder.error(problem))?;
-        Ok(Self { folder, lora, kept: Mutex::default() })
+        Ok(Self { folder, lora, keeps_tie: config["ensure_weight_tying"] == true, kept: Mutex::default() })
     }
 
     /// Fails unless it has exactly the adapters of a job with `lora`, whose layers have so many `experts`.
@@ -80,8 +86,20 @@ impl AdapterFolder {
             (1..model.stages.len()).map(|stage| AdapterGroup::of_experts(model, stage - 1, experts));
         let groups =
             (0..model.stages.len()).map(|stage| AdapterGroup::of_stage(model, stage)).chain(of_experts);
-        let ours = BTreeSet::from_iter(groups.flat_map(|group| group.tensors()));
-        let theirs = BTreeSet::from_iter(self.folder.described().map(|(name, shape, _)| (name, shape)));
+        let ours = BTreeSet::from_iter(groups.flat_map(|group| group.tensors()).chain(self.tables(model)));
+        let mut theirs = BTreeSet::from_iter(self.folder.described().map(|(name, shape, _)| (name, shape)));
+        let saved = &self.lora.modules_to_save;
+        if !saved.is_empty() && model.has_tied_head() {
+            if !self.keeps_tie {
+                return Err(self.folder.error(format!("has untied the head from the embedding; {MERGE}")));
+            }
+            theirs.retain(|(name, _)| *name != name_in_peft("lm_head.weight"));
+        }
+        if !saved.is_empty()
+            && self.tables(model).count() < if model.has_tied_head() { 1 } else { saved.len() }
+        {
+            return Err(self.folder.error(format!("needs lora.modules_to_save = {saved:?}; set that")));
+        }
         let adapts_down = targets.iter().flatten().any(|it| it == "experts.down_proj");
         // The names of the tensors do not say which projection a single adapter of the routed experts is for.
         let problem = match (ours.difference(&theirs).next(), theirs.difference(&ours).next()) {
@@ -97,13 +115,21 @@ impl AdapterFolder {
                 format!("set lora.targets = {targets:?}")
             }
             _ => {
-                format!("name its own base in init.path. If it adapts only some layers, or the head, {MERGE}")
+                format!(
+                    "name its own base in init.path. If it adapts only some layers, or has LoRA matrices on the head, {MERGE}"
+                )
             }
         };
         Err(self.folder.error(format!("{problem}; {remedy}")))
     }
 
-    /// Reads a chunk of adapters, and returns their share of the digest.
+    /// The trained embedding and head, as far as it replaces those of the base.
+    fn tables(&self, model: &ModelLayout) -> impl Iterator<Item = (String, Vec<usize>)> {
+        let tables = model.trained_tables().filter(|it| self.lora.saves(&it.name, model.has_tied_head()));
+        tables.map(|it| (name_in_peft(&it.name), it.shape.clone()))
+    }
+
+    /// Reads what it has of a chunk, and returns their share of the digest.
     pub fn read(
         &self,
         model: &ModelLayout,
@@ -111,10 +137,13 @@ impl AdapterFolder {
         chunk: ChunkId,
         weights: &mut [f32],
     ) -> Result<TensorSum, FolderError> {
-        let (mut sum, parts) = (TensorSum::default(), model.parts_of(chunk));
+        let has = |part: &TensorPart| {
+            part.role.is_of_adapter() || self.lora.saves(&part.name, model.has_tied_head())
+        };
+        let (mut sum, parts) = (TensorSum::default(), model.parts_of(chunk).filter(has));
         let ChunkId::Adapters { layer, expert } = chunk else {
             for part in parts {
-                let name = format!("base_model.model.{}.weight", part.name);
+                let name = name_in_peft(&part.name) + if part.role.is_of_adapter() { ".weight" } else { "" };
                 sum += self.folder.read(&name, &part.shape, part.first, &mut weights[part.in_chunk])?;
             }
             return Ok(sum);
@@ -138,7 +167,7 @@ impl AdapterFolder {
     /// The sum of what [`Self::read`] returns for all chunks.
     pub fn sum(&self, model: &ModelLayout, experts: usize) -> Result<TensorSum, FolderError> {
         let dense = (0..model.stages.len()).flat_map(|stage| AdapterGroup::of_stage(model, stage).tensors());
-        let mut sum = self.folder.sum(TensorList::from_iter(dense))?;
+        let mut sum = self.folder.sum(TensorList::from_iter(dense.chain(self.tables(model))))?;
         let mut weights = vec![0.0; model.place_of(ChunkId::Adapters { layer: 0, expert: 0 }).1.len()];
         for layer in 0..model.stages.len() - 1 {
             for expert in 0..experts {
@@ -218,6 +247,15 @@ fn lora_of(config: &Value, folder: &ModelFolder) -> Result<LoraConfig, String> {
             "has no LoRA matrices in its adapter_model.safetensors; name the folder of a LoRA adapter".into(),
         );
     }
-    let lora = LoraConfig { rank, alpha: Some(alpha), targets: Some(targets.into_iter().collect()) };
+    let saved: Option<Vec<String>> =
+        serde_json::from_value(config["modules_to_save"].clone()).map_err(|_| refuse("modules_to_save"))?;
+    let saved =
+        BTreeSet::from_iter(saved.iter().flatten().map(|it| it.trim_start_matches("model.").to_owned()));
+    let lora = LoraConfig {
+        modules_to_save: saved.into_iter().collect(),
+        rank,
+        alpha: Some(alpha),
+        targets: Some(targets.into_iter().collect()),
+    };
     lora.validate().map(|()| lora).map_err(|error| format!("cannot be trained, since {error}; or {MERGE}"))
 }

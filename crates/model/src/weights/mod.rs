@@ -30,7 +30,7 @@ pub use export::{
 };
 pub use import::{FolderFile, INDEX_FILE, ModelFolder, OpenFile, check_needs_no_code, parse_json};
 pub use own_model::{OwnModel, OwnModelSizes, TensorPart, Vector};
-pub use peft::{AdapterGroup, adapter_config_json};
+pub use peft::{AdapterGroup, adapter_config_json, name_in_peft};
 pub use shards::ShardWriter;
 pub use side_files::{PROCESSOR_FILES, PROCESSOR_TEMPLATE_FILE, side_files};
 pub use twin::{twin_tensors, with_twin_experts};

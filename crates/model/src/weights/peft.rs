@@ -58,6 +58,11 @@ impl<'a> AdapterGroup<'a> {
     }
 }
 
+/// What PEFT calls a tensor of the model.
+pub fn name_in_peft(name: &str) -> String {
+    format!("base_model.model.{name}")
+}
+
 /// The contents of [`ExportFile::AdapterConfig`](super::ExportFile::AdapterConfig), for a job that began from the folder `base`.
 pub fn adapter_config_json(model: &ModelLayout, lora: &LoraConfig, base: &Path) -> Vec<u8> {
     let modules =
@@ -70,7 +75,7 @@ pub fn adapter_config_json(model: &ModelLayout, lora: &LoraConfig, base: &Path) 
             alphas.insert(module.clone(), json!(lora.alpha() * (rank / lora.rank) as f64));
         }
     }
-    pretty(&json!({
+    let mut config = json!({
         "peft_type": "LORA",
         "task_type": "CAUSAL_LM",
         "base_model_name_or_path": base,
@@ -80,5 +85,11 @@ pub fn adapter_config_json(model: &ModelLayout, lora: &LoraConfig, base: &Path) 
         "target_parameters": parameters,
         "rank_pattern": ranks,
         "alpha_pattern": alphas,
-    }))
+    });
+    let saved = Vec::from_iter(model.trained_tables().filter_map(|it| it.name.rsplit('.').nth(1)));
+    if !saved.is_empty() {
+        (config["modules_to_save"], config["ensure_weight_tying"]) =
+            (json!(saved), json!(model.has_tied_head()));
+    }
+    pretty(&config)
 }
