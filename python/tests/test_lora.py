@@ -245,7 +245,8 @@ def test_a_job_goes_on_from_an_adapter_of_peft(cluster, root, tmp_path, family, 
     model.save_pretrained(adapter)
     keys = plain | {"init.adapter": adapter, "exchange.precision": "f32"}
     job = cluster.submit(keys, hosts=3).wait(timeout=600)
-    job.export(tmp_path, adapter=True)
+    job.export(tmp_path / "last", adapter=True)
+    job.export(tmp_path / "merged")
 
     losses, _ = zip(*train(model, plain), strict=True)
     assert list(job.steps().loss) == pytest.approx(losses, rel=1e-5)

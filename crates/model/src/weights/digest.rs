@@ -6,7 +6,7 @@
 
 use std::ops::{Add, AddAssign, Sub};
 
-use trimtab_numerics::Random;
+use trimtab_numerics::{Path, Random};
 
 use super::TensorList;
 
@@ -17,12 +17,20 @@ pub struct TensorSum(pub [i64; 2]);
 impl TensorSum {
     /// The sum for the values of a tensor from index `first` on.
     pub(crate) fn of(name: &str, first: usize, values: &[f32]) -> Self {
-        Self([0, 1].map(|word| {
-            let terms = Random::new(word, name);
-            let term =
-                |(index, value): (u64, &f32)| terms.bits(index.rotate_left(32) ^ u64::from(value.to_bits()));
-            (first as u64..).zip(values).map(term).fold(0, i64::wrapping_add_unsigned)
-        }))
+        let terms = [0, 1].map(|word| Random::new(word, name));
+        Path::chosen().run(
+            #[inline(always)]
+            || {
+                let mut sum = [0_i64; 2];
+                for (at, value) in values.iter().enumerate() {
+                    let key =
+                        (first as u64).wrapping_add(at as u64).rotate_left(32) ^ u64::from(value.to_bits());
+                    sum[0] = sum[0].wrapping_add_unsigned(terms[0].bits(key));
+                    sum[1] = sum[1].wrapping_add_unsigned(terms[1].bits(key));
+                }
+                Self(sum)
+            },
+        )
     }
 
     /// The sum for small tensors that hold only zeros.

@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use crate::{ModelConfig, hugging_face};
 use half::{bf16, f16};
+use parking_lot::Mutex;
 use safetensors::Dtype;
 use safetensors::tensor::{Metadata, TensorInfo};
 use serde::Deserialize;
@@ -39,6 +40,8 @@ const HEADER_VALUES_MAX: usize = 8 << 20;
 const ENTRY_BYTES_MAX: usize = 1 << 10;
 /// Bounds the memory that reading a whole tensor needs.
 pub(super) const READ_VALUES: usize = 1 << 21;
+/// The digest takes several times as long as reading from a local disk.
+const SUM_THREADS_MAX: usize = 8;
 
 /// A tensor's shard, and where it lies there.
 pub(super) type Place = (usize, TensorInfo);
@@ -440,7 +443,8 @@ impl ModelFolder {
         if self.rounded.contains(name) {
             round_to_bf16(values);
         }
-        if !values.iter().all(|value| value.is_finite()) {
+        // Without an early exit, this is done in vectors.
+        if values.iter().fold(false, |found, value| found | !value.is_finite()) {
             return Err(FolderError::new(
                 path,
                 format!("has values in {name} that are not finite; use another"),
@@ -490,16 +494,38 @@ impl ModelFolder {
 
     /// Reads all of `tensors`, and gives the sum that their digest is made from.
     pub fn sum(&self, tensors: TensorList) -> Result<TensorSum, FolderError> {
-        let (mut sum, mut values) = (TensorSum::default(), vec![0.0; READ_VALUES]);
-        for (name, shape) in tensors {
-            let len: usize = shape.iter().product();
-            let quantized = self.tensors.get(&name).and_then(|place| self.quantized.around(place));
-            for run in tiles(len, quantized.map_or(READ_VALUES, |(whole, _)| whole.run_values())) {
-                values.resize(values.len().max(run.len()), 0.0);
-                sum += self.read(&name, &shape, run.start, &mut values[..run.len()])?;
+        let runs = tensors.iter().flat_map(|(name, shape)| {
+            let quantized = self.tensors.get(name).and_then(|place| self.quantized.around(place));
+            let run_values = quantized.map_or(READ_VALUES, |(whole, _)| whole.run_values());
+            tiles(shape.iter().product(), run_values).map(move |run| (name, shape, run))
+        });
+        let runs = Mutex::new(Some(runs.enumerate()));
+        let next_run = || runs.lock().as_mut()?.next();
+        let work = || {
+            let (mut sum, mut values) = (TensorSum::default(), Vec::new());
+            while let Some((index, (name, shape, run))) = next_run() {
+                values.resize(run.len(), 0.0);
+                let read = self.read(name, shape, run.start, &mut values);
+                sum += read.inspect_err(|_| *runs.lock() = None).map_err(|error| (index, error))?;
             }
-        }
-        Ok(sum)
+            Ok(sum)
+        };
+        let values: usize = tensors.iter().map(|(_, shape)| shape.iter().product::<usize>()).sum();
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let threads = (values / READ_VALUES).min(cores).min(SUM_THREADS_MAX);
+        let mut sums: Vec<Result<TensorSum, (usize, FolderError)>> = std::thread::scope(|scope| {
+            // This thread does the share of any that cannot be started.
+            let others = Vec::from_iter(
+                (1..threads).flat_map(|_| std::thread::Builder::new().spawn_scoped(scope, work)),
+            );
+            let others = others
+                .into_iter()
+                .map(|it| it.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            [work()].into_iter().chain(others).collect()
+        });
+        // The first fault in the order of the tensors is reported, whichever thread has met it.
+        sums.sort_by_key(|sum| sum.as_ref().err().map(|(index, _)| *index));
+        sums.into_iter().try_fold(TensorSum::default(), |all, sum| Ok(all + sum.map_err(|(_, error)| error)?))
     }
 }
 
@@ -524,7 +550,9 @@ pub(super) type Decode = fn(&[u8], &mut [f32]);
 pub(super) fn decoder_of(dtype: Dtype) -> Option<Decode> {
     Some(match dtype {
         Dtype::F32 => |bytes, values| decode(bytes, values, f32::from_le_bytes),
-        Dtype::BF16 => |bytes, values| decode(bytes, values, |it| bf16::from_le_bytes(it).to_f32()),
+        Dtype::BF16 => |bytes, values| {
+            decode(bytes, values, |it| f32::from_bits(u32::from(u16::from_le_bytes(it)) << 16))
+        },
         Dtype::F16 => |bytes, values| decode(bytes, values, |it| f16::from_le_bytes(it).to_f32()),
         _ => return None,
     })

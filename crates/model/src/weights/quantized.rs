@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use half::bf16;
 use safetensors::Dtype;
 use safetensors::tensor::TensorInfo;
 use trimtab_numerics::tiles;
@@ -130,7 +129,7 @@ fn block_of(codes: &[usize], scales: &TensorInfo, declared: Option<[usize; 2]>) 
 }
 
 /// `float8_e4m3fn`, which has no infinities.
-const E4M3: [f32; 256] = {
+static E4M3: [f32; 256] = {
     let (mut values, mut code) = ([f32::NAN; 256], 0);
     while code < 127 {
         let (exponent, fraction) = (code / 8, code % 8);
@@ -146,8 +145,12 @@ fn e8m0(code: u8) -> f32 {
     if code == 0 { f32::MIN_POSITIVE / 2.0 } else { f32::from_bits(u32::from(code) << 23) }
 }
 
+/// The nearest bfloat16, with ties to even. Unlike the library's conversion it has no branch, so loops over it use vectors.
+#[inline(always)]
 fn scaled(code: f32, scale: f32) -> f32 {
-    bf16::from_f32(code * scale).to_f32()
+    let (value, bits) = (code * scale, (code * scale).to_bits());
+    let rounded = f32::from_bits(bits.wrapping_add(0x7fff + ((bits >> 16) & 1)) & !0xffff);
+    if value.is_nan() { value } else { rounded }
 }
 
 impl Quantized {
