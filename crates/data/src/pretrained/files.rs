@@ -24,8 +24,8 @@ pub const UNREAD_FILES: [&str; 7] = [
     "vocab.txt",
 ];
 /// How a folder gets a `tokenizer.json`.
-pub const CONVERSION: &str =
-    "load its tokenizer with AutoTokenizer, and call save_pretrained on the same folder";
+pub const CONVERSION: &str = "load its tokenizer with AutoTokenizer, and call save_pretrained on the same folder (a tiktoken.model with code of \
+     its own, like Kimi's, needs convert_tiktoken_to_fast of transformers)";
 pub(super) const TEMPLATE_FILE: &str = "chat_template.jinja";
 /// Has the chat templates other than the usual one.
 pub const TEMPLATES_FOLDER: &str = "additional_chat_templates/";

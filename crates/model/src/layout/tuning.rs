@@ -192,7 +192,9 @@ impl ModelLayout {
                 std::collections::BTreeSet::from_iter(modules.iter().filter_map(|it| it.rsplit('.').next()));
             let known = Vec::from_iter(known).join(", ");
             let remedy = match target.rsplit('.').next() {
-                Some(EMBEDDING | HEAD) => "name it in lora.modules_to_save, which trains it whole".to_owned(),
+                Some(EMBEDDING | HEAD) => {
+                    format!("train it whole with lora.modules_to_save, or choose among {known}")
+                }
                 _ => format!("choose among {known}"),
             };
             let remedy = format!("has {target:?}, which is no projection of this model: {remedy}");

@@ -143,7 +143,7 @@ impl AdapterFolder {
         let (mut sum, parts) = (TensorSum::default(), model.parts_of(chunk).filter(has));
         let ChunkId::Adapters { layer, expert } = chunk else {
             for part in parts {
-                let name = name_in_peft(&part.name) + if part.role.is_of_adapter() { ".weight" } else { "" };
+                let name = name_in_peft(&part.name);
                 sum += self.folder.read(&name, &part.shape, part.first, &mut weights[part.in_chunk])?;
             }
             return Ok(sum);

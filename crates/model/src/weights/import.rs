@@ -31,7 +31,7 @@ use crate::weights::{ExportFile, FolderError, OwnModel, TensorList, TensorSum};
 pub const INDEX_FILE: &str = "model.safetensors.index.json";
 const ADAPTER_FILE: &str = "adapter_config.json";
 /// As in the safetensors library.
-pub(super) const JSON_BYTES_MAX: u64 = 100_000_000;
+const JSON_BYTES_MAX: u64 = 100_000_000;
 /// What JSON may take once it is parsed. It is enough for a vocabulary of a million tokens.
 const PARSED_BYTES_MAX: usize = 256 << 20;
 /// A tensor's entry has eight or nine commas and colons, so all headers of a folder may list about a million tensors.

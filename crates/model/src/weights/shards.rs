@@ -14,10 +14,12 @@ use safetensors::tensor::Metadata;
 use serde_json::{Map, json};
 
 use super::export::{header_of, pretty};
-use super::import::{JSON_BYTES_MAX, parse_header};
+use super::import::parse_header;
 use super::{ExportFile, INDEX_FILE};
 
 const LENGTH_BYTES: usize = size_of::<u64>();
+/// Above that of a model with the most experts that a job may have.
+const HEADER_BYTES_MAX: u64 = 1 << 30;
 const BUFFER_BYTES: usize = 1 << 20;
 
 type Described = (String, Vec<usize>, Dtype);
@@ -159,7 +161,7 @@ impl ShardWriter {
 /// The size of a header, as far as its `start` shows it.
 fn header_bytes(start: &[u8]) -> io::Result<usize> {
     match start.first_chunk().map_or(0, |length| u64::from_le_bytes(*length)) {
-        json_bytes @ ..=JSON_BYTES_MAX => Ok(LENGTH_BYTES + json_bytes as usize),
+        json_bytes @ ..=HEADER_BYTES_MAX => Ok(LENGTH_BYTES + json_bytes as usize),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the header of the weights is damaged")),
     }
 }
