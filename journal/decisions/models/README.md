@@ -9,3 +9,4 @@
 | [base-model-settings](base-model-settings.md) | A job stores what its `init.path` declared, and its exports keep that. |
 | [starting-from-a-name](starting-from-a-name.md) | `init.path` alone chooses the model, the engine and defaults for tuning, and may be on S3 or the hub. |
 | [hugging-face](hugging-face.md) | An export is one stream, and an import checks what it read. **Partly gone:** `init.job`. |
+| [published-folders](published-folders.md) | Quantized weights are dequantized as they are read, untrained tensors are copied from the folder, and the client cuts shards. |
