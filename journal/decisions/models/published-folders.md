@@ -24,7 +24,20 @@ No real weights of these models were at hand. Every layout here is imitated from
 - **Scales are found by where the codes lie,** and not by name, so an expert that is cut out of a stacked tensor keeps them.
 - **MXFP4 is stored transposed.** Any run of an expert's values touches all of its bytes, so the digest reads a whole expert at a time.
 
-TIMINGS
+### Speed
+
+These are processor seconds of `run --dry-run`, which reads a folder of 417 million weights once and sums its digest. Each was measured twice, with a dev build, on
+a crowded Ice Lake machine, from the page cache. transformers' time is that of its dequantizing functions alone, on one thread, measured once.
+
+| Weights | First version | With vectors | Peak memory | transformers |
+|---|---|---|---|---|
+| bf16 | 5.2 and 7.1 | 1.8 and 2.0 | 78 MiB | |
+| fp8 | 8.0 and 8.8 | 2.4 and 2.6 | 102 MiB | 6.7 |
+| MXFP4 | 9.2 and 9.9 | 2.6 and 4.3 | 266 MiB | 18.6 |
+
+We expected dequantizing to be the cost. It was the digest, at 58% of the samples for fp8: it hashes each value twice, and did so without vectors and on one thread.
+It now uses the chosen path's vectors, with the same result, and the check for finite values and the rounding have no branches. Those three were not timed apart.
+Submission also sums on up to eight threads, of which three ran here. A thread reads about 0.4 GB/s of bf16, so eight are near a local disk's limit (modelled).
 
 ## Tensors that do not train
 
@@ -53,6 +66,9 @@ differ, and transformers reads its dense layers from `mlp_layer_types` alone, so
 
 A server that cut shards would have to hold one step across many requests. So the client cuts the one stream as it arrives, and resuming a download works as before.
 The default is transformers' 50 GB. With 5 GB, more programs that open `model.safetensors` by name would break.
+
+An export of 796 MiB from a stopped pool took 7.5 and 8.2 processor seconds as one file, and 8.0 and 10.1 in four shards, with those of the pool's processes that were waited for.
+Its 12 to 22 s by the clock, on three cores that tests shared, are well above the 4.8 s in which `dd` wrote and synced as much. That gap was not profiled.
 
 ## Adapters
 
