@@ -226,14 +226,14 @@ def test_an_adapter_is_refused_unless_it_holds_all_that_was_trained(cluster, roo
 @pytest.mark.parametrize(
     "family, settings",
     [
-        ("qwen3_moe", dict(target_modules=["q_proj", "v_proj"])),
-        ("olmoe", dict(target_modules=["o_proj", "gate_proj", "up_proj", "down_proj"])),
-        ("mixtral", dict(target_modules=["k_proj"], target_parameters=["experts.down_proj"])),
-        ("granitemoe", dict(target_modules=[], target_parameters=["experts.gate_up_proj"])),
-        ("ernie4_5_moe", dict(target_modules=["q_proj"], modules_to_save=["embed_tokens", "lm_head"])),
+        ("qwen3_moe", {"target_modules": ["q_proj", "v_proj"]}),
+        ("olmoe", {"target_modules": ["o_proj", "gate_proj", "up_proj", "down_proj"]}),
+        ("mixtral", {"target_modules": ["k_proj"], "target_parameters": ["experts.down_proj"]}),
+        ("granitemoe", {"target_modules": [], "target_parameters": ["experts.gate_up_proj"]}),
+        ("ernie4_5_moe", {"target_modules": ["q_proj"], "modules_to_save": ["embed_tokens", "lm_head"]}),
         (
             "glm4_moe",
-            dict(target_modules=["q_proj"], modules_to_save=["embed_tokens"], ensure_weight_tying=True),
+            {"target_modules": ["q_proj"], "modules_to_save": ["embed_tokens"], "ensure_weight_tying": True},
         ),
     ],
 )

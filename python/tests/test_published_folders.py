@@ -18,12 +18,34 @@ import trimtab.torch
 
 TOKENS = torch.arange(64)[None]
 FP8 = {"quant_method": "fp8", "fmt": "e4m3", "activation_scheme": "dynamic"}
-SIZES = dict(
-    vocab_size=320, hidden_size=64, num_hidden_layers=2, num_attention_heads=2, num_key_value_heads=2
-)
-SIZES |= dict(num_experts_per_tok=2, initializer_range=0.1, bos_token_id=0, eos_token_id=0, pad_token_id=None)
-QWEN = SIZES | dict(head_dim=32, num_experts=4, moe_intermediate_size=16, shared_expert_intermediate_size=16)
-VISION = dict(depth=1, hidden_size=32, intermediate_size=32, num_heads=2, out_hidden_size=64, patch_size=2)
+SIZES = {
+    "vocab_size": 320,
+    "hidden_size": 64,
+    "num_hidden_layers": 2,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 2,
+}
+SIZES |= {
+    "num_experts_per_tok": 2,
+    "initializer_range": 0.1,
+    "bos_token_id": 0,
+    "eos_token_id": 0,
+    "pad_token_id": None,
+}
+QWEN = SIZES | {
+    "head_dim": 32,
+    "num_experts": 4,
+    "moe_intermediate_size": 16,
+    "shared_expert_intermediate_size": 16,
+}
+VISION = {
+    "depth": 1,
+    "hidden_size": 32,
+    "intermediate_size": 32,
+    "num_heads": 2,
+    "out_hidden_size": 64,
+    "patch_size": 2,
+}
 
 
 @pytest.fixture(scope="module")
@@ -152,10 +174,13 @@ def test_a_language_model_below_a_text_config_trains_and_its_export_keeps_the_re
     cluster, root, keys, tmp_path
 ):
     base, whole = root / "qwen3.5", transformers.Qwen3_5MoeForConditionalGeneration
-    text = QWEN | dict(layer_types=["linear_attention", "full_attention"], mtp_num_hidden_layers=1)
-    text |= dict(
-        linear_key_head_dim=8, linear_value_head_dim=8, linear_num_key_heads=2, linear_num_value_heads=2
-    )
+    text = QWEN | {"layer_types": ["linear_attention", "full_attention"], "mtp_num_hidden_layers": 1}
+    text |= {
+        "linear_key_head_dim": 8,
+        "linear_value_head_dim": 8,
+        "linear_num_key_heads": 2,
+        "linear_num_value_heads": 2,
+    }
     # The published experts are stacked.
     whole(whole.config_class(text_config=text, vision_config=VISION)).bfloat16().save_pretrained(
         base, save_original_format=False
