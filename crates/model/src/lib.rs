@@ -42,7 +42,8 @@ pub use engine::{
 };
 pub use families::Family;
 pub use gradient::{
-    ChunkGradient, GradientSums, SCALE_BLOCK, SuspendedGradient, UnitGradient, comparable_bits,
+    Addition, Allowance, ChunkGradient, Claim, GradientSums, Postponed, SCALE_BLOCK, SuspendedGradient,
+    UnitGradient, comparable_bits,
 };
 pub use layout::{
     BottleneckOffsets, ExpansionOffsets, FrozenInF32, LayerOffsets, Layout, ModelLayout, ProjectionOffsets,

@@ -15,21 +15,38 @@ impl NativeJob<'_> {
         let head_bytes =
             [config.head_dim(), config.value_head_dim()].map(|it| SavedMatrix::row_bytes(self.precision, it));
         let d_heads_bytes = (config.heads + config.kv_heads()) * head_bytes.iter().sum::<usize>();
-        // The factors of the weights' gradients.
-        let packed_width = hidden.max(config.result_width())
+        // The router's input, and what comes back from the shared experts.
+        let rows = 1 + usize::from(mlp_width > 0);
+        rows * hidden * F32_BYTES + d_heads_bytes + self.factor_bytes(self.dense_factors_width(layer))
+    }
+
+    /// What the weights' gradients of an MoE layer and its experts hold for each token while they are postponed.
+    pub fn postponed_bytes_per_token(&self) -> usize {
+        let config = self.model;
+        // The projections before and after attention no longer take turns with one buffer.
+        let dense_width =
+            self.dense_factors_width(config.layers - 1) + config.hidden.min(config.result_width());
+        self.factor_bytes(dense_width + config.top_k * (2 * config.hidden + 3 * config.expert_width))
+    }
+
+    /// The columns of all factors of a layer's weights' gradients, without the routed experts.
+    fn dense_factors_width(&self, layer: usize) -> usize {
+        let (config, hidden, mlp_width) = (self.model, self.model.hidden, self.model.mlp_width(layer));
+        hidden.max(config.result_width())
             + hidden
             + config.qkv_widths().iter().sum::<usize>()
             + 2 * [config.q_lora_rank, config.kv_lora_rank].into_iter().flatten().sum::<usize>()
-            + if mlp_width > 0 { 2 * hidden + 3 * mlp_width } else { 0 };
+            + if mlp_width > 0 { 2 * hidden + 3 * mlp_width } else { 0 }
+    }
+
+    /// Of one token's row in such factors.
+    fn factor_bytes(&self, width: usize) -> usize {
         let products =
             Products { path: Path::PORTABLE, rounding: self.backward_factors.rounding(self.precision) };
-        // The router's input, and what comes back from the shared experts.
-        let rows = 1 + usize::from(mlp_width > 0);
-        let factor_bytes = match self.lora {
-            Some(_) => SavedMatrix::row_bytes(self.precision, packed_width),
-            None => Right::bytes(products, SPAN, packed_width) / SPAN,
-        };
-        rows * hidden * F32_BYTES + d_heads_bytes + factor_bytes
+        match self.lora {
+            Some(_) => SavedMatrix::row_bytes(self.precision, width),
+            None => Right::bytes(products, SPAN, width) / SPAN,
+        }
     }
 
     /// What each thread holds: one key and value head, a tile's scores against it, and a tile of each activation.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::sync::Semaphore;
 use trimtab_job::Job;
 use trimtab_job::placement::{Chunks, Holders, Placement};
-use trimtab_model::{Engine, ModelDescription};
+use trimtab_model::{Allowance, Engine, ModelDescription};
 use trimtab_numerics::wire::RowFormat;
 
 use crate::Checks;
@@ -32,6 +32,8 @@ pub(crate) struct Context {
     pub serving: Serving,
     /// What is left of [`Placement::spare_bytes`].
     pub spare_kib: Arc<Semaphore>,
+    /// The part of that for the gradients of weights that wait for an idle thread.
+    pub postponable: Arc<Allowance>,
     pub keeper: Option<Keeper>,
 }
 

@@ -20,6 +20,7 @@
 //! coordinator. A [`Trainer`] hands out the [`Chunks`](trimtab_job::placement::Chunks) of each step's state, and starts again from them on any hosts.
 
 mod accounting;
+mod backlog;
 mod batch;
 mod boundary;
 mod context;

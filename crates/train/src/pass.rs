@@ -188,17 +188,16 @@ impl Trainer {
             let chunks = batch.layout.chunks_in(if is_pipeline { mine[turn] } else { 0 });
             window.acquire_many(chunks as u32).map(move |room| (turn, room.ok()))
         };
-        let run = |(turn, room): (usize, Option<_>)| {
+        let run = |(turn, mut room): (usize, Option<_>)| {
             let microbatch = Microbatch { number: mine[turn], turn };
             let passed = move |bucket| {
                 batch.lot.note_passed(microbatch, bucket);
                 passed(bucket);
             };
             // Without a pipeline those in flight are consecutive, so that no lane has more than its part of them.
-            batch
-                .lot
-                .run(batch, microbatch, async move { microbatch::run(batch, microbatch, &passed).await })
-                .map_ok(move |()| room.filter(|_| !is_pipeline))
+            let freed_early = room.take_if(|_| is_pipeline);
+            let share = async move { microbatch::run(batch, microbatch, &passed, freed_early).await };
+            batch.lot.run(batch, microbatch, share).map_ok(move |()| room)
         };
         let mut finished = stream::iter(0..mine.len()).then(admit).map(run).buffered(usize::MAX).boxed();
         while finished.try_next().await?.is_some() {}

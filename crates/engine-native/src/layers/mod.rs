@@ -12,6 +12,7 @@ mod head;
 mod heads;
 mod latent;
 mod linear;
+mod matrix_gradients;
 mod norm;
 mod qkv;
 mod rope;

@@ -4,22 +4,21 @@
 //! of the tokens.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
-use trimtab_model::{UnitGradient, preemption_point};
+use trimtab_model::UnitGradient;
 use trimtab_numerics::{
-    Matrix, Products, Right, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, share, tiles,
-    update_twice, with_room,
+    Matrix, Products, Right, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, tiles, update_twice,
 };
 
 use super::linear::{Place, TILE_ROWS};
+use super::matrix_gradients::{Factor, MatrixGradient, add_matrix_gradients};
 use super::norm;
 use super::tile::Tile;
 use crate::loader::{Linear, Training};
 use crate::model::Model;
 
-/// The rows and columns of a matrix's gradient that are computed, and added to the sums while they are in the cache.
-const BLOCK: [usize; 2] = [128, 512];
 /// A loop that adds to a [`VectorSum`] begins a tile at most so far after the oldest one that is unfinished.
 pub(super) const LEAD_TILES: usize = 32;
 
@@ -28,7 +27,7 @@ pub(super) const LEAD_TILES: usize = 32;
 pub(super) struct Columns {
     width: usize,
     unit_rows: Option<usize>,
-    packed: Vec<RwLock<Right>>,
+    packed: Factor,
     /// Adapters take each factor on both sides of a product, so a model that has them fills these instead.
     plain: Vec<RwLock<SavedMatrix>>,
 }
@@ -59,14 +58,17 @@ impl Columns {
     ) {
         self.width = width;
         assert!(self.unit_rows.is_none() || sequences == 1 && height <= TILE_ROWS);
-        self.packed
-            .resize_with(self.unit_rows.map_or(sequences, |it| TILE_ROWS.div_ceil(it)), Default::default);
+        // A postponed gradient keeps the last ones.
+        if Arc::strong_count(&self.packed) > 1 {
+            self.packed = Factor::default();
+        }
+        let packed = Arc::get_mut(&mut self.packed).expect("nobody else holds them");
+        packed.resize_with(self.unit_rows.map_or(sequences, |it| TILE_ROWS.div_ceil(it)), Default::default);
         if model.has_adapters {
             self.plain.resize_with(sequences, Default::default);
             self.plain.iter_mut().for_each(|it| it.get_mut().reshape(model.precision, height, width));
         } else {
-            let parts =
-                self.packed.iter_mut().zip(tiles(sequences * height, self.unit_rows.unwrap_or(height)));
+            let parts = packed.iter_mut().zip(tiles(sequences * height, self.unit_rows.unwrap_or(height)));
             parts.for_each(|(it, rows)| reshape(it.get_mut(), model.backward, rows.len(), width));
         }
     }
@@ -163,35 +165,13 @@ impl Model {
     }
 
     fn add_whole_gradients(&self, sums: &[MatrixSum], tokens: usize, gradients: &[UnitGradient]) {
-        // Several units come back to the same sums, which must outlast all their factors in the cache.
-        let block = if gradients.len() > 1 { BLOCK.map(|it| it / 2) } else { BLOCK };
-        let (mut blocks, mut macs) = (Vec::new(), 0);
-        for sum in sums {
-            let [height, width] = sum.shape();
-            macs += tokens * height * width;
-            for rows in tiles(height, block[0]) {
-                blocks.extend(tiles(width, block[1]).map(|columns| (sum, rows.clone(), columns)));
-            }
-        }
-        share(macs, blocks, |(MatrixSum { d_outputs, inputs, place, .. }, rows, columns)| {
-            with_room(|room: &mut Matrix| {
-                preemption_point();
-                let mut block = room.shaped(rows.len(), columns.len());
-                let sequences = if d_outputs.unit_rows.is_some() { 1 } else { d_outputs.packed.len() };
-                let mut factors = d_outputs.packed.iter().zip(&inputs.packed);
-                let offset = place.offset + rows.start * place.stride + columns.start;
-                gradients[0].prefetch(place.vector, offset, place.stride, [rows.len(), columns.len()]);
-                for gradient in gradients {
-                    for (sequence, (d_outputs, inputs)) in factors.by_ref().take(sequences).enumerate() {
-                        let (d_outputs, inputs) = (d_outputs.read(), inputs.read());
-                        let (left, right) =
-                            (d_outputs.columns(rows.clone()), inputs.columns(columns.clone()));
-                        self.backward.accumulate(left.transposed(), right, block.view_mut(), sequence > 0);
-                    }
-                    gradient.add(place.vector, offset, place.stride, block.view());
-                }
-            });
+        let matrices = sums.iter().map(|sum| MatrixGradient {
+            factors: [sum.d_outputs, sum.inputs].map(|it| it.packed.clone()),
+            shape: sum.shape(),
+            per_unit: if sum.d_outputs.unit_rows.is_some() { 1 } else { sum.d_outputs.packed.len() },
+            place: sum.place,
         });
+        add_matrix_gradients(self.backward, matrices.collect(), tokens, gradients);
     }
 }
 

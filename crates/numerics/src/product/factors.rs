@@ -284,6 +284,11 @@ impl Right {
         (shape.scales() + width.div_ceil(PANEL) * shape.panel_step) * size_of::<f32>()
     }
 
+    /// The memory that it holds, which is that of its largest shape so far.
+    pub fn held_bytes(&self) -> usize {
+        size_of_val(&*self.words) + size_of_val(&*self.scales)
+    }
+
     /// See [`prefetch_during_products`].
     pub fn prefetch_during_products(&self) {
         prefetch_during_products([&self.words[..self.width().div_ceil(PANEL) * self.shape.panel_step]]);

@@ -23,6 +23,7 @@ use trimtab_numerics::{Random, ViewMut, prefetch, write_twice};
 
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
+use crate::backlog::Backlog;
 use crate::batch::{Batch, Direction, Microbatch};
 use crate::error::{TaskError, garbled};
 use crate::exec::{Address, Phase, Place};
@@ -141,8 +142,8 @@ impl Experts {
     }
 
     /// Receives the output gradients, and sends the input gradients back. Afterwards the sums of the experts that this
-    /// host holds include all of this microbatch, wherever it was computed.
-    pub async fn backward(self, batch: &Batch<'_>) -> Result<(), TrainError> {
+    /// host holds include all of this microbatch, wherever it was computed, but for what is in `backlog`.
+    pub async fn backward(self, batch: &Batch<'_>, backlog: Arc<Backlog>) -> Result<(), TrainError> {
         let (work, at) = (self.work.clone(), self.place());
         let receive = async |inbound: &Inbound| {
             if inbound.header.runs.is_empty() {
@@ -167,8 +168,8 @@ impl Experts {
         self.work.inbound.iter().for_each(|inbound| receiving.push(receive(inbound)));
         let gradients = try_join_all(receiving).await?;
         batch.lot.enter(self.microbatch, Bucket::Experts(self.layer)).await;
-        let processed =
-            self.run(batch, Direction::Backward, move |segment| work.backward(&segment, &gradients)).await?;
+        let backward = move |segment: Arc<Segment>| work.backward(&segment, &gradients, &backlog);
+        let processed = self.run(batch, Direction::Backward, backward).await?;
         batch.lot.accounts(at.microbatch).layers[self.layer].assignments.backward.merge(processed);
         self.return_shadow_gradients(batch).await
     }
@@ -351,6 +352,7 @@ impl Work {
         &self,
         segment: &Segment,
         gradients: &[InboundGradients],
+        backlog: &Backlog,
     ) -> Result<(Bytes, AssignmentSum), TaskError> {
         let (rows, row_bytes) = (self.rows_of(segment), self.format.bytes() + GATE_BYTES);
         let gate = |row: &Row| {
@@ -373,6 +375,8 @@ impl Work {
                         d_rows_rd,
                         &mut gates_r,
                         encoded,
+                        // A lender waits for its gradient.
+                        segment.lender.is_none().then_some(backlog),
                     )?;
                     for (reply, d_gate) in replies.chunks_exact_mut(row_bytes).zip(gates_r) {
                         reply[row_bytes - GATE_BYTES..].copy_from_slice(&d_gate.to_le_bytes());

@@ -9,6 +9,7 @@
 //! - The queue holds the tasks of the microbatches in flight, and no more.
 //! - Dropping a future cancels those of its tasks that have not begun.
 
+use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
@@ -26,8 +27,10 @@ pub(crate) enum Priority {
     Urgent,
     /// Every token holder of the group waits for them.
     Experts(u64),
-    /// This and the next can be preempted by the two above.
+    /// This and the next two can be preempted by the two above.
     Dense(u64),
+    /// Work that [fills](ComputePool::fill) the gaps, and yields to all of the above.
+    Filler,
     WhenIdle,
 }
 
@@ -143,21 +146,61 @@ impl ComputePool {
         items: Vec<Item>,
         work: impl Fn(Item) -> Output + Send + Sync + 'static,
     ) -> Vec<Output> {
+        self.map_in_parts(task, items, move |item| ControlFlow::Break(work(item))).await
+    }
+
+    /// Runs `work` on every item while threads have nothing more urgent to do, or to help with. It must ask its second
+    /// argument every millisecond whether to yield. It then returns what is left, which keeps its place in the queue.
+    pub async fn fill<Item: Send + 'static>(
+        &self,
+        task: Task,
+        items: Vec<Item>,
+        work: impl Fn(Item, &dyn Fn() -> bool) -> Option<Item> + Send + Sync + 'static,
+    ) {
+        let queue = self.queue.clone();
+        let should_yield = move || queue.as_ref().is_some_and(|queue| queue.has_work_before(task.priority));
+        let part =
+            move |item| work(item, &should_yield).map_or(ControlFlow::Break(()), ControlFlow::Continue);
+        self.map_in_parts(task, items, part).await;
+    }
+
+    /// Calls `work` again on what it leaves of an item.
+    async fn map_in_parts<Item: Send + 'static, Output: Send + 'static>(
+        &self,
+        task: Task,
+        items: Vec<Item>,
+        work: impl Fn(Item) -> ControlFlow<Output, Item> + Send + Sync + 'static,
+    ) -> Vec<Output> {
         let Some(queue) = self.queue.as_ref().filter(|_| !items.is_empty()) else {
-            return items.into_iter().map(|item| self.timer.time(task, || work(item))).collect();
+            let whole = |mut item| loop {
+                match self.timer.time(task, || work(item)) {
+                    ControlFlow::Continue(left) => item = left,
+                    ControlFlow::Break(output) => return output,
+                }
+            };
+            return items.into_iter().map(whole).collect();
         };
         let (done, all_done) = oneshot::channel();
         let outputs = items.iter().map(|_| None).collect();
         let results = Arc::new(Mutex::new(Results { outputs, missing: items.len(), done: Some(done) }));
         let work = Arc::new(work);
         let works = items.into_iter().enumerate().map(|(index, item)| {
-            let (results, work, timer) = (Arc::downgrade(&results), work.clone(), self.timer.clone());
+            let (results, timer) = (Arc::downgrade(&results), self.timer.clone());
+            let mut left = Some((item, work.clone()));
             Box::new(move || {
-                let Some(results) = results.upgrade() else { return };
-                let output = catch_unwind(AssertUnwindSafe(|| timer.time(task, || work(item))));
+                let Some((results, (item, work))) = results.upgrade().zip(left.take()) else { return true };
+                let output = match catch_unwind(AssertUnwindSafe(|| timer.time(task, || work(item)))) {
+                    Ok(ControlFlow::Continue(item)) => {
+                        left = Some((item, work));
+                        return false;
+                    }
+                    Ok(ControlFlow::Break(output)) => Ok(output),
+                    Err(panic) => Err(panic),
+                };
                 // The caller may rely on being the only owner of what `work` captured.
                 drop(work);
                 results.lock().put(index, output);
+                true
             }) as _
         });
         queue.push(task, works.collect());
@@ -275,6 +318,43 @@ mod tests {
             assert!(since.elapsed() < Duration::from_secs(29), "it waited for the whole loop");
         };
         futures::join!(long, later);
+    }
+
+    #[tokio::test]
+    async fn fillers_yield_their_threads_to_one_task_and_then_go_on_in_their_order() {
+        let (pool, (begin, begun)) = (sharing_pool(3), oneshot::channel());
+        let (all, begin, order) =
+            (Barrier::new(3), Mutex::new(Some(begin)), Arc::new(Mutex::new(Vec::new())));
+        let has_met = Arc::new(AtomicBool::new(false));
+        let (may_end, noted) = (has_met.clone(), order.clone());
+        let fill = move |(number, is_new): (usize, bool), should_yield: &dyn Fn() -> bool| {
+            if number < 3 && is_new && all.wait().is_leader() {
+                begin.lock().take().unwrap().send(()).unwrap();
+            }
+            while !may_end.load(SeqCst) {
+                if should_yield() {
+                    return Some((number, false));
+                }
+                std::thread::yield_now();
+            }
+            noted.lock().push((number, is_new));
+            None
+        };
+        let fillers = pool.fill(task(Priority::Filler), Vec::from_iter((0..4).map(|it| (it, true))), fill);
+        let chunk = async {
+            begun.await.unwrap();
+            let all = Barrier::new(3);
+            let meet = move || {
+                share(0, 0..3, |_| {
+                    all.wait();
+                    has_met.store(true, SeqCst);
+                })
+            };
+            pool.run(task(Priority::Dense(0)), meet).await;
+        };
+        futures::join!(fillers, chunk);
+        order.lock().sort_unstable();
+        assert_eq!(*order.lock(), [(0, false), (1, false), (2, false), (3, true)]);
     }
 
     #[tokio::test]

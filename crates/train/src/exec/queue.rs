@@ -23,6 +23,8 @@ use super::{Priority, Task, Timer};
 const SPINS: usize = 1000;
 
 type Work = Box<dyn FnOnce() + Send>;
+/// Returns whether it has ended. If not, it keeps its place in the queue.
+type TaskWork = Box<dyn FnMut() -> bool + Send>;
 
 pub(super) struct Queue {
     state: Mutex<State>,
@@ -41,7 +43,7 @@ pub(super) struct Queue {
 #[derive(Default)]
 struct State {
     /// By priority, then by arrival.
-    tasks: BTreeMap<(Priority, u64), (Task, Work)>,
+    tasks: BTreeMap<(Priority, u64), (Task, TaskWork)>,
     /// By arrival.
     loops: BTreeMap<u64, OpenLoop>,
     arrivals: u64,
@@ -76,10 +78,11 @@ struct Position {
 thread_local!(static POSITION: Cell<Option<Position>> = const { Cell::new(None) });
 
 /// `work` must not panic.
-fn work_at(task: Task, within: Option<u64>, work: impl FnOnce()) {
+fn work_at<Output>(task: Task, within: Option<u64>, work: impl FnOnce() -> Output) -> Output {
     let outer = POSITION.replace(Some(Position { task, within }));
-    work();
+    let output = work();
     POSITION.set(outer);
+    output
 }
 
 fn may_be_preempted() -> bool {
@@ -103,7 +106,7 @@ impl State {
 
     /// Whether a thread has something better to do than to help a task of this priority.
     fn outranks_helping(&self, priority: Priority) -> bool {
-        self.first_priority().is_some_and(|first| first < Priority::WhenIdle || first <= priority)
+        self.first_priority().is_some_and(|first| first < Priority::Filler || first <= priority)
             || self.loops_with_pieces().any(|(_, it)| it.owner.task.priority < priority)
     }
 
@@ -147,7 +150,7 @@ impl Queue {
     }
 
     /// None of `works` may panic.
-    pub fn push(&self, task: Task, works: Vec<Work>) {
+    pub fn push(&self, task: Task, works: Vec<TaskWork>) {
         let (mut state, count) = (self.state.lock(), works.len());
         for work in works {
             state.arrivals += 1;
@@ -157,6 +160,13 @@ impl Queue {
         self.note_first(&state);
         drop(state);
         self.announce(task.priority, count);
+    }
+
+    /// Whether a thread could begin a task, or help with one, that comes before `priority`.
+    pub fn has_work_before(&self, priority: Priority) -> bool {
+        let state = self.state.lock();
+        state.first_priority().is_some_and(|first| first < priority)
+            || state.loops_with_pieces().any(|(_, it)| it.owner.task.priority < priority)
     }
 
     pub fn limit_token_chunks(&self, count: usize) {
@@ -201,13 +211,17 @@ impl Queue {
 
     fn take_task(self: &Arc<Self>, state: &mut State, is_wanted: impl Fn(Priority) -> bool) -> Option<Work> {
         let first = state.first().filter(|(priority, _)| is_wanted(*priority))?;
-        let (task, work) = state.tasks.remove(&first)?;
-        let counted_by = task.computes_token_chunk().then(|| self.clone());
-        state.token_chunks += usize::from(counted_by.is_some());
+        let ((task, mut work), queue) = (state.tasks.remove(&first)?, self.clone());
+        state.token_chunks += usize::from(task.computes_token_chunk());
         self.note_first(state);
         Some(Box::new(move || {
-            work_at(task, None, work);
-            counted_by.inspect(|queue| queue.end_token_chunk());
+            if !work_at(task, None, &mut work) {
+                queue.state.lock().tasks.insert(first, (task, work));
+                queue.ready.notify_one();
+            }
+            if task.computes_token_chunk() {
+                queue.end_token_chunk();
+            }
         }))
     }
 

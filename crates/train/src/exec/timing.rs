@@ -47,6 +47,7 @@ impl Task {
     /// Whether it runs a dense stage on a token chunk, and so holds working memory for all of the chunk's tokens.
     pub(super) fn computes_token_chunk(self) -> bool {
         match self.phase {
+            _ if self.priority == Priority::Filler => false,
             Phase::Dense | Phase::Evaluation => !self.priority.preempts(),
             Phase::Checking => matches!(self.priority, Priority::Dense(_)),
             _ => false,

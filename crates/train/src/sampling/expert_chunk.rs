@@ -8,10 +8,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
+use trimtab_job::placement::Bucket;
 use trimtab_model::{Engine, EngineError, ExpertUnits, UnitGradient, Weights};
 use trimtab_numerics::wire::RowFormat;
 
 use super::{ResultChecksum, Results, Sample, Sampling, Unit, from_bytes, to_bytes};
+use crate::backlog::Backlog;
 use crate::exec::encode;
 use crate::replicas::LoadedExpert;
 
@@ -66,10 +68,18 @@ impl ExpertChunk<'_> {
         d_rows_rd: &mut [f32],
         gates_r: &mut [f32],
         encoded: impl FnOnce() -> [Bytes; 2],
+        backlog: Option<&Backlog>,
     ) -> Result<(), EngineError> {
+        let sampled = self.sampling.picks_expert_chunk(self.layer, self.number);
+        if let (None, Some(backlog), &[key]) = (sampled, backlog, &self.units.keys[..]) {
+            let (bucket, sums) = (Bucket::Experts(self.layer), std::slice::from_ref(&self.expert.sums));
+            return backlog.with_gradient(bucket, sums, (key, Default::default()), |gradient| {
+                self.call().backward(inputs_rd, d_rows_rd, gates_r, std::slice::from_mut(gradient))
+            });
+        }
         let sums = [&*self.expert.sums];
         let gradient = &mut Vec::from_iter(self.units.keys.iter().map(|&key| UnitGradient::new(&sums, key)));
-        let Some(unit) = self.sampling.picks_expert_chunk(self.layer, self.number) else {
+        let Some(unit) = sampled else {
             return self.call().backward(inputs_rd, d_rows_rd, gates_r, gradient);
         };
         let ([inputs, d_outputs], gates) = (encoded(), to_bytes(gates_r));

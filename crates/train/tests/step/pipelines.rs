@@ -51,6 +51,25 @@ async fn random_jobs_have_one_digest_for_any_stages_groups_and_threads() {
 }
 
 #[tokio::test]
+async fn only_a_pipeline_postpones_gradients_and_a_small_allowance_changes_no_bit() {
+    let keys = [&DEEP[..], &["steps=2"]].concat();
+    let expected = Fixture::new(&keys).digests(1).await;
+    for (stages, divisor) in [(1, 1), (3, 1), (3, 8)] {
+        let mut cluster = in_pipelines(&keys, 3, stages).start(3, 2, None).await;
+        let shrink = |trainer: &mut Trainer| {
+            let bytes = trainer.context.postponable.left_bytes() / divisor;
+            trainer.context.postponable = trimtab_model::Allowance::new(bytes);
+            (trainer.context.postponable.clone(), bytes)
+        };
+        let allowances = Vec::from_iter(cluster.trainers.iter_mut().map(shrink));
+        assert_eq!(cluster.finish().await, expected);
+        for (allowance, bytes) in allowances {
+            assert_eq!((allowance.claims() > 0, allowance.left_bytes()), (stages > 1, bytes));
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_host_computes_and_holds_only_its_own_layers() {
     let mut cluster = in_pipelines(&DEEP, 6, 2).start(6, 0, None).await;
     let layers = cluster.step().await.unwrap().record.layers;

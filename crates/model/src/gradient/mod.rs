@@ -11,10 +11,14 @@
 //! - [`ChunkGradient::bound`] is at least the magnitude of every partial sum, in any order. While it is below 2^31
 //!   nothing has wrapped. It depends on the units alone, so whether a step overflows does not depend on the hosts.
 
+mod postponed;
+
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+pub use postponed::{Addition, Allowance, Claim, Postponed};
 use trimtab_numerics::{Path, View, add_rounded, checksum_of_sums, prefetch_during_products};
 
 /// Consecutive parameters of a chunk that share a scale. A chunk's last block may be short.
@@ -103,6 +107,9 @@ pub struct UnitGradient<'a> {
     path: Path,
     /// Of the tiles so far, while [`Self::with_checksum`] runs.
     checksum: Option<AtomicU64>,
+    /// Only while [`Self::postponing`] runs.
+    allowance: Option<Arc<Allowance>>,
+    postponed: Mutex<Vec<Addition>>,
 }
 
 impl<'a> UnitGradient<'a> {
@@ -116,6 +123,8 @@ impl<'a> UnitGradient<'a> {
             largest: Mutex::new(vec![Vec::new(); vectors.len()]),
             path: Path::chosen(),
             checksum: None,
+            allowance: None,
+            postponed: Mutex::default(),
         }
     }
 
