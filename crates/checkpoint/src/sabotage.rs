@@ -17,6 +17,8 @@ pub enum Bug {
     ControllerNotRestored,
     /// An expert processes one row twice.
     RepeatedRow,
+    /// A replica of whole layers sends its gradient sums before its last microbatch has added to them.
+    SumsLeaveBeforeTheLastVisit,
     /// The sums of a lot that is carried over are added twice.
     LotCountedTwice,
     /// Those of its first experts are left out.

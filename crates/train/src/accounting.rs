@@ -12,6 +12,7 @@ use trimtab_numerics::ExactSum;
 
 use crate::TrainError;
 use crate::batch::TokenChunk;
+use crate::dealing::Units;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Accounts {
@@ -28,6 +29,8 @@ pub(crate) struct Accounts {
     pub macs: f64,
     /// By layer, the rows that this host itself has put through experts, in any generation. Only a whole pass has them.
     pub loads: Vec<u64>,
+    /// Where microbatches are dealt, those that are in this host's sums. Only a whole pass has them.
+    pub units: Units,
     /// This host's share of what the model reports. Rank 0 adds the shares, since their names may differ.
     pub metrics: MetricSums,
     /// The experts of each token chunk and their encoded inputs, by layer and first token.

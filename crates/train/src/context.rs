@@ -75,6 +75,11 @@ impl Context {
         self.holders.hosts_of(self.group(), layer)
     }
 
+    /// Those of them among which this host's tokens are dispatched. With whole layers that is itself alone.
+    pub fn expert_hosts(&self, layer: usize) -> Vec<u32> {
+        if self.has_whole_layers() { vec![self.rank as u32] } else { self.hosts_of(layer).to_vec() }
+    }
+
     /// The ranks of this host's group, without its own.
     pub fn others_in_group(&self) -> impl Iterator<Item = usize> {
         self.placement.parallelism.groups[self.group()]

@@ -25,13 +25,23 @@ pub(crate) struct Boundary<'a> {
 }
 
 impl Boundary<'_> {
+    /// Where microbatches are dealt, chooses the host on the upper side.
+    pub async fn deal(&self) -> Result<(), TrainError> {
+        let Some(dealing) = &self.batch.dealing else { return Ok(()) };
+        dealing.deal_on(self.batch, self.place()).await
+    }
+
     /// Sends the values of each of the holder's chunks to the host that has that chunk on the other side.
-    pub fn send(&self, direction: Direction, by_chunk: Vec<Vec<f32>>) -> Result<(), TrainError> {
+    pub async fn send(&self, direction: Direction, by_chunk: Vec<Vec<f32>>) -> Result<(), TrainError> {
         let mut parts = by_chunk.into_iter().map(|values| Bytes::from_owner(Values(values)));
         let (address, [_, to]) = self.crossing(direction);
         self.partners_in(to).try_for_each(|(rank, chunks)| {
             self.batch.peers.send(rank, address, parts.by_ref().take(chunks.len()).collect())
-        })
+        })?;
+        match (&self.batch.dealing, direction) {
+            (Some(dealing), Direction::Forward) => dealing.note_sent(self.batch, self.place()).await,
+            _ => Ok(()),
+        }
     }
 
     /// Waits for the values of each of the holder's chunks.
@@ -44,13 +54,14 @@ impl Boundary<'_> {
             let expected = chunks.map(|index| layout.chunk(self.microbatch, index).len() * sequence_bytes);
             if expected.eq(parts.iter().map(Bytes::len)) { Ok(parts) } else { Err(garbled(rank)) }
         };
-        let partners = Vec::from_iter(self.partners_in(from));
-        Ok(try_join_all(partners.into_iter().map(receive)).await?.concat())
+        let by_chunk = try_join_all(self.partners_in(from).map(receive)).await?.concat();
+        self.batch.dealing.iter().try_for_each(|it| it.note_received(self.batch, self.place(), direction))?;
+        Ok(by_chunk)
     }
 
     /// In an evaluation, tells the hosts below that the head has scored the holder's chunks.
-    pub fn report_scored(&self) -> Result<(), TrainError> {
-        self.send(Direction::Backward, Vec::new())
+    pub async fn report_scored(&self) -> Result<(), TrainError> {
+        self.send(Direction::Backward, Vec::new()).await
     }
 
     /// Waits for the same from the hosts above.
@@ -60,9 +71,13 @@ impl Boundary<'_> {
         try_join_all(ranks.into_iter().map(|rank| self.batch.peers.receive(rank, address))).await.map(drop)
     }
 
+    fn place(&self) -> Place {
+        Place { microbatch: self.microbatch, layer: self.layer }
+    }
+
     /// The message's address, the layer that it leaves, and the layer that it goes to.
     fn crossing(&self, direction: Direction) -> (Address, [usize; 2]) {
-        let at = Place { microbatch: self.microbatch, layer: self.layer };
+        let at = self.place();
         match direction {
             Direction::Forward => (Address::Hidden(at), [self.layer - 1, self.layer]),
             Direction::Backward => (Address::HiddenGradients(at), [self.layer, self.layer - 1]),
@@ -70,16 +85,15 @@ impl Boundary<'_> {
     }
 
     /// Each host that has some of the holder's chunks in `layer`, with those chunks.
-    fn partners_in(&self, layer: usize) -> impl Iterator<Item = (usize, Range<usize>)> {
+    fn partners_in(&self, layer: usize) -> std::vec::IntoIter<(usize, Range<usize>)> {
         let mine = &self.holder.chunks;
+        if let Some(dealing) = &self.batch.dealing {
+            return vec![(dealing.partner(self.place(), layer < self.layer), mine.clone())].into_iter();
+        }
         let shared =
             |it: &TokenHolder| (it.rank, it.chunks.start.max(mine.start)..it.chunks.end.min(mine.end));
-        self.batch
-            .token_holders
-            .of(self.microbatch, layer)
-            .iter()
-            .map(shared)
-            .filter(|(_, chunks)| !chunks.is_empty())
+        let holders = self.batch.token_holders.of(self.microbatch, layer);
+        Vec::from_iter(holders.iter().map(shared).filter(|(_, chunks)| !chunks.is_empty())).into_iter()
     }
 }
 

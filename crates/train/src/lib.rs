@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `routing/` | steering, capacity and the dispatch plan |
 //! | `dispatch/` | tokens on their way to the experts and back |
+//! | `dealing/` | the choice of a replica for each microbatch, where hosts hold whole layers |
 //! | `replicas/` | weights on their way from their owners, and gradients on their way back |
 //! | `lots/` | finished work that outlives the loss of a host in another group |
 //! | `state/` | the owners' weights and optimizer state |
@@ -25,6 +26,7 @@ mod batch;
 mod boundary;
 mod context;
 mod cross_check;
+mod dealing;
 mod dispatch;
 mod error;
 mod evaluation;

@@ -1,6 +1,6 @@
 //! One pass over a batch on one host: weights come in, the group's microbatches stream through, and gradients go out.
 
-use futures::future::{try_join, try_join_all, try_join3, try_join5};
+use futures::future::{OptionFuture, try_join, try_join_all, try_join3, try_join5};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use trimtab_job::BatchLayout;
@@ -12,6 +12,7 @@ use trimtab_model::ChunkGradient;
 use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
 use crate::context::Context;
+use crate::dealing::Dealing;
 use crate::exec::Peers;
 use crate::lots::{Carried, Lot, PassKey, deliver};
 use crate::replicas::LoadedModel;
@@ -72,12 +73,17 @@ impl Trainer {
             lane_count(&context.job, &layout, &context.placement, group, counts)
         };
         let turns = schedule.microbatches_of[context.group()].len();
+        let dealing = context.has_whole_layers().then(|| Dealing::new(context, &layout, in_flight, self.standing.clone()));
         if training.is_some() {
             let layers =
                 (0..context.model().moe_layers()).filter_map(|it| context.holders.ep_rank(context.rank, it));
-            context.pool.progress.begin(step, turns * layers.count(), parallelism.pipeline_stages > 1);
+            let visits = dealing.as_ref().map_or(turns * layers.count(), |it| it.planned_visits(context, turns));
+            context.pool.progress.begin(step, visits, parallelism.pipeline_stages > 1);
         }
-        let token_holders = TokenHolders::new(&layout, &schedule, &context.holders, &self.speeds, lanes);
+        let token_holders = match dealing {
+            Some(_) => TokenHolders::all_on(context.rank, &layout, context.model().stages.len()),
+            None => TokenHolders::new(&layout, &schedule, &context.holders, &self.speeds, lanes),
+        };
         let leeways = leeways(context, &schedule, &token_holders, training.is_some());
         let empty = self.empty_accounts(training.is_some(), set);
         let batch = Batch {
@@ -92,6 +98,7 @@ impl Trainer {
             end_of_text: set
                 .map_or(context.job.spec.model.end_of_text, |set| self.eval_sets[set].end_of_text),
             token_holders,
+            dealing,
             leeways,
             schedule,
             speeds: &self.speeds,
@@ -107,12 +114,16 @@ impl Trainer {
             carried,
             samplings,
         };
+        batch.dealing.iter().try_for_each(|dealing| dealing.open(&batch))?;
+        let listening = OptionFuture::from(batch.dealing.as_ref().map(|dealing| dealing.listen(&batch).boxed()));
         let gradients = tokio::select! {
             biased;
+            Some(Err(error)) = listening => return Err(error),
             gradients = self.compute(&batch, samples) => gradients?,
             error = batch.lot.wind_up(&batch) => return Err(error),
         };
-        Ok((batch.lot.take_accounts(&batch), gradients))
+        let units = batch.dealing.as_ref().map(Dealing::take_units).unwrap_or_default();
+        Ok((Accounts { units, ..batch.lot.take_accounts(&batch) }, gradients))
     }
 
     /// Whether far more units are checked than usual. Lots are then of no use, since a group that is cut off takes no samples.
@@ -154,7 +165,12 @@ impl Trainer {
             }
         };
         let microbatches = async {
-            self.stream_microbatches(batch, &passed).await?;
+            match &batch.dealing {
+                Some(dealing) => dealing.run(batch, &passed).boxed().await?,
+                None => self.stream_microbatches(batch, &passed).await?,
+            }
+            batch.samplings.iter().for_each(|sampling| sampling.finish());
+            lot.end(batch);
             // Those that were given up have not passed every bucket.
             passes.iter().for_each(Semaphore::close);
             Ok(())
@@ -201,8 +217,6 @@ impl Trainer {
         };
         let mut finished = stream::iter(0..mine.len()).then(admit).map(run).buffered(usize::MAX).boxed();
         while finished.try_next().await?.is_some() {}
-        batch.samplings.iter().for_each(|sampling| sampling.finish());
-        batch.lot.end(batch);
         Ok(())
     }
 
@@ -216,8 +230,13 @@ impl Trainer {
         let (Batch { context, peers, model, lot, .. }, replicas) = (batch, &self.replicas);
         let reduce = async {
             if replicas.holds_any(bucket) {
-                drop(passes.acquire_many(batch.own_microbatches().len() as u32).await);
+                let count = match &batch.dealing {
+                    Some(dealing) => dealing.passes(context, bucket).await,
+                    None => batch.own_microbatches().len(),
+                };
+                drop(passes.acquire_many(count as u32).await);
             }
+            batch.dealing.iter().for_each(|dealing| dealing.seal(bucket));
             lot.release(batch, replicas, bucket).await;
             let sums = replicas.take_sums(context, model, bucket).await;
             let packed = if lot.is_kept() { sums.pack(context).await } else { Vec::new() };

@@ -25,6 +25,12 @@ impl ProgressMeter {
         *self.0.lock() = StepProgress { step, parts, parts_done: 0, is_pipelined };
     }
 
+    /// For a host that has been dealt fewer visits than it expected.
+    pub(crate) fn finish(&self) {
+        let mut progress = self.0.lock();
+        progress.parts_done = progress.parts;
+    }
+
     pub(crate) fn add(&self, parts: u64) {
         let mut progress = self.0.lock();
         // An evaluation follows a pass that is complete.

@@ -3,6 +3,7 @@
 //! A step passes only if, in every layer, what senders routed is exactly what experts processed plus what the
 //! drop log lists as dropped, forward and backward, and if all hosts hold the same replicated state. Dropped and
 //! rerouted assignments are counted from the same records that are published, so the counts cannot differ from them.
+//! Where microbatches are dealt, each must also be in the gradient sums of exactly one replica of each layer.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +14,7 @@ use trimtab_job::{Breakdown, Job, LayerRecord, SourceRecord, StepRecord};
 use trimtab_model::MetricSums;
 
 use super::TrainError;
+use crate::dealing::Units;
 
 /// What all hosts know of a step, and know alike.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +24,8 @@ pub struct StepSummary {
     pub(super) source_names: Vec<String>,
     /// By rank.
     pub(super) speeds: Vec<f64>,
+    /// Whether the microbatches were dealt, and so the reports must list them.
+    pub(super) is_dealt: bool,
 }
 
 /// What one host alone knows of a step.
@@ -34,6 +38,7 @@ pub struct HostReport {
     pub(super) spilled: Vec<u64>,
     /// By layer: the rows that it computed. `assignments` has those of the parts that it has adopted in place of its own earlier ones.
     pub(super) loads: Vec<u64>,
+    pub(super) units: Units,
     /// The encoded records of this host's dropped and rerouted assignments.
     pub(super) drops: Bytes,
     pub(super) sources: Vec<SourceRecord>,
@@ -82,13 +87,17 @@ pub fn check_step(
     host_ids: &[String],
     reports: Vec<HostReport>,
 ) -> Result<(StepRecord, Bytes), TrainError> {
-    let StepSummary { mut record, source_names, speeds } = summary;
+    let StepSummary { mut record, source_names, speeds, is_dealt } = summary;
     let step = record.step;
     let belongs = |report: &HostReport| {
         report.step == step && [report.assignments.len(), report.loads.len()] == [record.layers.len(); 2]
     };
     if reports.len() != speeds.len() || host_ids.len() != speeds.len() || !reports.iter().all(belongs) {
         return Err(TrainError::Refused(format!("not every host has reported on step {step}")));
+    }
+    if is_dealt {
+        let (units, layout) = (reports.iter().map(|report| &report.units), job.spec.batch_layout_at(step));
+        Units::check(&job.description(), layout.microbatches, units).map_err(TrainError::Refused)?;
     }
     let mut drops = Vec::new();
     for report in &reports {

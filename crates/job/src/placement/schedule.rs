@@ -189,6 +189,13 @@ impl TokenHolders {
         }
     }
 
+    /// What a replica of whole layers needs to know: it holds all the tokens of any microbatch that is dealt to it.
+    pub fn all_on(rank: usize, layout: &BatchLayout, layers: usize) -> Self {
+        let whole = |microbatch| vec![TokenHolder { rank, chunks: 0..layout.chunks_in(microbatch) }];
+        let holders = vec![(0..layout.microbatches).map(whole).collect()];
+        Self { holders, span_of: vec![0; layers], partitions: layout.partitions }
+    }
+
     /// In the order of their chunks.
     pub fn of(&self, microbatch: usize, layer: usize) -> &[TokenHolder] {
         &self.holders[self.span_of[layer]][microbatch]

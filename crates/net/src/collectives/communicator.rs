@@ -105,6 +105,11 @@ impl Communicator {
         outcome.map_err(|kind| self.member.fail(MeshError { peer, kind }))
     }
 
+    /// Call it after cancelling the wait for a message that will never be sent, which is otherwise remembered for good.
+    pub fn forget(&self, peer: usize, tag: Tag) {
+        self.member.link(peer).iter().for_each(|link| link.forget(Envelope { channel: self.channel, tag }));
+    }
+
     /// Names the peers whose links are to stay open if the mesh fails because of any other.
     pub fn set_circle(&self, peers: impl IntoIterator<Item = usize>) {
         self.member.set_circle(peers);

@@ -61,7 +61,7 @@ impl Dispatcher {
         plan: DispatchPlan,
     ) -> Result<(Self, Vec<TokenChunk>), TrainError> {
         let (context, layout) = (batch.context, batch.layout);
-        let (ranks, format) = (context.hosts_of(layer).to_vec(), batch.format());
+        let (ranks, format) = (context.expert_hosts(layer), batch.format());
         let (top_k, holders_e) =
             (context.model().top_k, context.holders.of_layer(context.group(), layer).to_vec());
         let macs = permuting_macs(batch, &chunks);
@@ -135,9 +135,8 @@ impl Dispatcher {
     ) -> Result<(), TrainError> {
         let mut addressed: Vec<_> = self.routes.ranks.iter().zip(messages).collect();
         // Everyone starts with the host after themselves, so that no host is everyone's first.
-        addressed.rotate_left(
-            batch.context.holders.ep_rank(batch.context.rank, self.at.layer).map_or(0, |it| it + 1),
-        );
+        let own = self.routes.ranks.iter().position(|&rank| rank as usize == batch.context.rank);
+        addressed.rotate_left(own.map_or(0, |it| it + 1));
         let mut addressed = addressed.into_iter().filter_map(|(&rank, parts)| Some((rank as usize, parts?)));
         addressed.try_for_each(|(rank, parts)| batch.peers.send(rank, address, parts))
     }

@@ -99,6 +99,21 @@ pub(crate) enum Address {
     Hidden(Place),
     /// Their gradient, which is empty in an evaluation.
     HiddenGradients(Place),
+    /// The receiver of the hidden states has them.
+    Arrived(Place),
+    /// Whatever a replica of whole layers is sent unasked.
+    Request {
+        number: usize,
+    },
+    /// The answer to an offer of a microbatch.
+    Bid {
+        at: Place,
+        attempt: usize,
+    },
+    /// Every microbatch has been dealt to one of the span's replicas.
+    Closed {
+        span: usize,
+    },
     SampleSettled {
         span: usize,
         number: usize,
@@ -138,6 +153,10 @@ impl Address {
             Self::Hidden(at) => (16, within(at, 0)),
             Self::HiddenGradients(at) => (17, within(at, 0)),
             Self::Progress(at) => (18, within(at, 0)),
+            Self::Arrived(at) => (45, within(at, 0)),
+            Self::Request { number } => (46, [number, 0, 0]),
+            Self::Bid { at, attempt } => (47, within(at, attempt)),
+            Self::Closed { span } => (48, [span, 0, 0]),
             Self::CarriedSums { part, bucket } => (19, [part, bucket, 0]),
             Self::CarriedLedger { part } => (40, [part, 0, 0]),
             Self::Delivery { number, round } => (41, [number, round, 0]),

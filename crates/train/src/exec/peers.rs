@@ -78,6 +78,11 @@ impl Peers {
         Ok(parts)
     }
 
+    /// See [`Communicator::forget`].
+    pub fn forget(&self, from: usize, address: Address) {
+        self.communicator.forget(from, address.tag(self.pass));
+    }
+
     /// Receives a message of one part that [`encode`] made.
     pub async fn receive_value<Value: DeserializeOwned>(
         &self,

@@ -29,6 +29,10 @@ impl Address {
             | Self::Notice { .. }
             | Self::Delivery { .. }
             | Self::Progress(_)
+            | Self::Arrived(_)
+            | Self::Request { .. }
+            | Self::Bid { .. }
+            | Self::Closed { .. }
             | Self::UpdateResult { .. }
             | Self::SampleSettled { .. } => return Priority::Control,
             Self::CarriedLedger { .. } => (0, 0),

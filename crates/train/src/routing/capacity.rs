@@ -17,7 +17,7 @@ pub(crate) async fn lead_capacity(batch: &Batch<'_>) -> Result<(), TrainError> {
 }
 
 /// Whether partitions draw on one capacity, and so must wait for each other's counts.
-pub(super) fn shares_capacity(batch: &Batch) -> bool {
+pub(crate) fn shares_capacity(batch: &Batch) -> bool {
     batch.layout.partitions > 1 && batch.capacity < u64::MAX
 }
 
@@ -44,7 +44,6 @@ async fn share_capacity(batch: &Batch<'_>, layer: usize) -> Result<(), TrainErro
     let (mut untold, mut uncounted_tokens) = ((0..layout.microbatches).peekable(), 0);
     for microbatch in 0..layout.microbatches {
         let at = Place { microbatch, layer };
-        let leader = batch.routing_leader(microbatch, layer);
         let count = async {
             let least_room = room_e.iter().copied().min().filter(|_| may_overtake).unwrap_or(0);
             while let Some(next) =
@@ -52,10 +51,13 @@ async fn share_capacity(batch: &Batch<'_>, layer: usize) -> Result<(), TrainErro
             {
                 uncounted_tokens += tokens(next);
                 if !batch.carried.done.microbatches.contains(&next) {
-                    let address = Address::Room(Place { microbatch: next, layer });
-                    batch.peers.send(batch.routing_leader(next, layer), address, vec![encode(&room_e)])?;
+                    tell_room(batch, Place { microbatch: next, layer }, &room_e)?;
                 }
             }
+            let leader = match &batch.dealing {
+                Some(dealing) => dealing.directory.holder(at).await,
+                None => batch.routing_leader(microbatch, layer),
+            };
             let mut demand_e: Vec<u64> =
                 batch.peers.receive_value(leader, Address::Demand { at, is_rerouted: false }).await?;
             if needs_rerouting(batch, &demand_e, &room_e) {
@@ -69,6 +71,14 @@ async fn share_capacity(batch: &Batch<'_>, layer: usize) -> Result<(), TrainErro
         batch.lot.unless_blocked(batch, microbatch, count).await?;
     }
     Ok(())
+}
+
+fn tell_room(batch: &Batch, at: Place, room_e: &[u64]) -> Result<(), TrainError> {
+    let (address, room) = (Address::Room(at), encode(&room_e));
+    match &batch.dealing {
+        Some(dealing) => dealing.directory.forward(&batch.peers, at, address, room),
+        None => batch.peers.send(batch.routing_leader(at.microbatch, at.layer), address, vec![room]),
+    }
 }
 
 /// Whether a microbatch overflows an expert, and may find room in another.

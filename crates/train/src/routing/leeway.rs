@@ -24,7 +24,7 @@ pub(crate) fn leeways(
     let (Context { placement, holders, job, .. }, group) = (context, context.group());
     // Without spill, one popular expert could fill its host's memory during an evaluation.
     let spills = spills(&job.spec, placement.hosts.len()) || !is_training;
-    if spills && !context.has_pipelines() {
+    if spills && !context.has_pipelines() || context.has_whole_layers() {
         return Vec::new();
     }
     let group_room = schedule.mean_shares[group] * placement.parallelism.groups[group].len() as f64;

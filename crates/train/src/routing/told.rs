@@ -35,13 +35,15 @@ impl Told {
 
     pub(super) fn send_progress(&self, batch: &Batch, at: Place) -> Result<(), TrainError> {
         let next = Place { microbatch: at.microbatch + batch.layout.partitions, ..at };
-        match self.progress.clone().filter(|_| !batch.carried.done.microbatches.contains(&next.microbatch)) {
-            Some(progress) => batch.peers.send(
+        let progress = self.progress.clone().filter(|_| !batch.carried.done.microbatches.contains(&next.microbatch));
+        match (progress, &batch.dealing) {
+            (Some(progress), Some(dealing)) => dealing.send_progress(batch, next, progress),
+            (Some(progress), None) => batch.peers.send(
                 batch.routing_leader(next.microbatch, at.layer),
                 Address::Progress(next),
                 vec![progress],
             ),
-            None => Ok(()),
+            (None, _) => Ok(()),
         }
     }
 }

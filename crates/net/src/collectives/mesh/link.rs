@@ -124,6 +124,11 @@ impl Link {
         receiver.await.map_err(|_| MeshErrorKind::Closed)
     }
 
+    /// Forgets that a message was asked for.
+    pub fn forget(&self, envelope: Envelope) {
+        self.state.lock().receivers.remove(&envelope);
+    }
+
     /// Takes in a message from the peer.
     pub fn deliver(&self, envelope: Envelope, parts: Vec<Bytes>) -> Result<(), MeshErrorKind> {
         let mut state = self.state.lock();

@@ -1,0 +1,217 @@
+//! What a replica says of itself when it is asked to take a microbatch, and which replica the sender then prefers. Pure.
+//!
+//! Invariant: a replica that would pass its load limit is chosen only if all that have room would.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use trimtab_job::placement::LOAD_MAX;
+
+/// The part of a visit's work that its forward pass is.
+const FORWARD_SHARE: f64 = 0.36;
+/// Every visit that a host holds will come back, and counts for so much of its work on top of what is ready.
+const HELD_WEIGHT: f64 = 0.3;
+/// A host may use this part of its load limit at once. It gets the rest in step with the microbatches, since a
+/// pipeline whose fast hosts all stop before the end runs at the pace of its slowest layer twice.
+const UNPACED_SHARE: f64 = 0.15;
+/// The weight of the newest transfer in the estimate of a link.
+const LINK_SMOOTHING: f64 = 0.3;
+
+/// A replica's answer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Bid {
+    /// The visits that it has taken in this pass. The bid lapses when that changes.
+    pub taken: u64,
+    pub has_room: bool,
+    /// The rows by which the visit would put it above its load limit.
+    pub excess_rows: f64,
+    /// The work that it would then have ahead of it.
+    pub queue_s: f64,
+}
+
+impl Bid {
+    /// The lowest wins. `link_s` is what the way there and back would take.
+    pub fn rank(&self, link_s: f64) -> impl Ord + use<> {
+        // The bits of numbers that are not negative sort as the numbers do.
+        (!self.has_room, self.excess_rows.to_bits(), (self.queue_s + link_s).to_bits())
+    }
+}
+
+/// What a host remembers from one pass to the next.
+#[derive(Default)]
+pub(crate) struct Standing {
+    /// Its rows above the load limit in earlier steps, less those that it has been spared since.
+    pub(super) excess_rows: f64,
+    /// With all of its threads at work.
+    pub(super) seconds_per_mac: Option<f64>,
+    /// By rank.
+    pub(super) links: BTreeMap<usize, Link>,
+}
+
+impl Standing {
+    /// Takes in the `rows` that this host has put through experts in a step, and those of the mean host.
+    pub fn note_step(&mut self, rows: u64, mean_rows: f64) {
+        self.excess_rows = (self.excess_rows + rows as f64 - LOAD_MAX * mean_rows).max(0.0);
+    }
+}
+
+/// How fast hidden states have reached one other host.
+#[derive(Default)]
+pub(super) struct Link {
+    transfer_s: Option<f64>,
+    /// Those that have been dealt to it, and have not arrived.
+    under_way: usize,
+    last_arrival: Option<Instant>,
+}
+
+impl Link {
+    /// A link that has not been used seems free, so it gets tried.
+    pub fn there_and_back_s(&self) -> f64 {
+        (self.under_way + 2) as f64 * self.transfer_s.unwrap_or(0.0)
+    }
+
+    pub fn note_dealt(&mut self) {
+        self.under_way += 1;
+    }
+
+    pub fn note_arrival(&mut self, sent: Instant, now: Instant) {
+        let took: Duration = now - self.last_arrival.replace(now).map_or(sent, |last| last.max(sent));
+        let known_s = self.transfer_s.get_or_insert(took.as_secs_f64());
+        *known_s += LINK_SMOOTHING * (took.as_secs_f64() - *known_s);
+        self.under_way -= 1;
+    }
+}
+
+/// The size of one visit.
+#[derive(Clone, Copy)]
+pub(super) struct Size {
+    /// Of its forward pass.
+    pub macs: f64,
+    /// Those that its experts are expected to keep.
+    pub rows: f64,
+}
+
+/// How far a visit has come.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Leg {
+    Forward,
+    /// It is in the layers above.
+    Away,
+    Backward,
+}
+
+impl Leg {
+    /// The parts of a visit's work that are done, and that the host can do without waiting for later layers.
+    fn shares(self) -> [f64; 2] {
+        match self {
+            Self::Forward => [0.0, FORWARD_SHARE],
+            Self::Away => [FORWARD_SHARE, 0.0],
+            Self::Backward => [FORWARD_SHARE, 1.0 - FORWARD_SHARE],
+        }
+    }
+}
+
+/// The visits of one host in one pass, in all of its spans.
+pub(super) struct Workload {
+    /// By span and microbatch, with their multiply-adds.
+    held: BTreeMap<(usize, usize), (f64, Leg)>,
+    taken: u64,
+    finished_macs: f64,
+    /// Those of a visit that has not been routed are an estimate.
+    pub rows: f64,
+    rows_max: f64,
+    microbatches: usize,
+}
+
+impl Workload {
+    /// For a host that starts with `excess_rows`, where the mean host will have `mean_rows`.
+    pub fn new(excess_rows: f64, mean_rows: f64, microbatches: usize) -> Self {
+        let (held, rows_max) = (BTreeMap::new(), LOAD_MAX * mean_rows);
+        Self { held, taken: 0, finished_macs: 0.0, rows: excess_rows, rows_max, microbatches }
+    }
+
+    /// The host has memory for `room` visits to the span.
+    pub fn bid(&self, (span, microbatch): (usize, usize), size: Size, room: usize, seconds_per_mac: f64) -> Bid {
+        let queued: f64 = self.held.values().map(|(macs, leg)| macs * (leg.shares()[1] + HELD_WEIGHT)).sum();
+        let paced = (microbatch + 1) as f64 / self.microbatches as f64;
+        let rows_max = self.rows_max * (UNPACED_SHARE + (1.0 - UNPACED_SHARE) * paced);
+        Bid {
+            taken: self.taken,
+            has_room: self.held.range((span, 0)..(span + 1, 0)).count() < room,
+            excess_rows: if size.rows > 0.0 { (self.rows + size.rows - rows_max).max(0.0) } else { 0.0 },
+            queue_s: (queued + size.macs * (FORWARD_SHARE + HELD_WEIGHT)) * seconds_per_mac,
+        }
+    }
+
+    pub fn take(&mut self, visit: (usize, usize), size: Size) {
+        self.held.insert(visit, (size.macs, Leg::Forward));
+        (self.taken, self.rows) = (self.taken + 1, self.rows + size.rows);
+    }
+
+    pub fn advance(&mut self, visit: (usize, usize), leg: Leg) {
+        self.held.entry(visit).and_modify(|held| held.1 = leg);
+    }
+
+    pub fn finish(&mut self, visit: (usize, usize)) {
+        self.finished_macs += self.held.remove(&visit).map_or(0.0, |(macs, _)| macs);
+    }
+
+    /// The multiply-adds of as many whole visits as the host has done the work of.
+    pub fn done_macs(&self) -> f64 {
+        self.finished_macs + self.held.values().map(|(macs, leg)| macs * leg.shares()[0]).sum::<f64>()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SIZE: Size = Size { macs: 1.0, rows: 1.0 };
+
+    /// Deals a step among hosts of these speeds, each of which holds its last few visits. Returns their visits.
+    fn deal(speeds: &[f64], standings: &mut [Standing], microbatches: usize) -> Vec<u64> {
+        let mean_rows = microbatches as f64 / speeds.len() as f64;
+        let mut hosts = Vec::from_iter(standings.iter().map(|it| Workload::new(it.excess_rows, mean_rows, microbatches)));
+        for microbatch in 0..microbatches {
+            let rank = |&host: &usize| hosts[host].bid((0, microbatch), SIZE, 99, 1.0 / speeds[host]).rank(0.0);
+            let best = (0..hosts.len()).min_by_key(rank).unwrap();
+            hosts[best].take((0, microbatch), SIZE);
+            hosts.iter_mut().for_each(|host| host.finish((0, microbatch.wrapping_sub(40))));
+        }
+        standings.iter_mut().zip(&hosts).for_each(|(standing, host)| standing.note_step(host.taken, mean_rows));
+        hosts.iter().map(|host| host.taken).collect()
+    }
+
+    #[test]
+    fn visits_follow_the_speeds_up_to_the_load_limit() {
+        let visits = |speeds: [f64; 4]| deal(&speeds, &mut speeds.map(|_| Standing::default()), 400);
+        assert_eq!(visits([1.2, 1.0, 1.0, 0.8]), [120, 100, 100, 80]);
+        assert_eq!(visits([8.0, 8.0, 1.0, 1.0])[..2], [125, 125]);
+    }
+
+    #[test]
+    fn hosts_take_turns_where_one_step_cannot_be_level() {
+        let (speeds, mut standings) = ([8.0, 1.0, 1.0], <[Standing; 3]>::default());
+        let of_the_fastest: u64 = (0..120).map(|_| deal(&speeds, &mut standings, 1)[0]).sum();
+        assert!((40..=50).contains(&of_the_fastest), "{of_the_fastest}");
+    }
+
+    #[test]
+    fn room_comes_before_load_and_a_slow_link_counts_as_a_queue() {
+        let mut busy = Workload::new(1e3, 1.0, 9);
+        (0..5).for_each(|microbatch| busy.take((1, microbatch), SIZE));
+        let mut idle = Workload::new(0.0, 1e3, 9);
+        idle.take((0, 0), SIZE);
+        let bid = |host: &Workload, room| host.bid((0, 1), SIZE, room, 1.0);
+        assert!(bid(&busy, 1).rank(0.0) < bid(&idle, 1).rank(0.0));
+        assert!(bid(&idle, 2).rank(1e3) < bid(&busy, 2).rank(0.0));
+
+        let (mut link, start) = (Link::default(), Instant::now());
+        (0..3).for_each(|_| link.note_dealt());
+        // The second has waited for the first.
+        [2, 4].into_iter().for_each(|seconds| link.note_arrival(start, start + Duration::from_secs(seconds)));
+        assert_eq!(link.there_and_back_s(), 6.0);
+    }
+}
