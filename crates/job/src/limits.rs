@@ -169,6 +169,19 @@ impl JobSpec {
                 "must be 1 in the PyTorch engine, which runs a model's layers on one host: leave it out";
             return Err(JobError::key("parallelism.pipeline_stages", problem));
         }
+        if keys.whole_layers == Some(true) {
+            let refuse = |problem| Err(JobError::key("parallelism.whole_layers", problem));
+            if self.torch.is_some() {
+                return refuse(
+                    "must be false in the PyTorch engine, which runs a model's layers on one host: leave it out",
+                );
+            }
+            if keys.pipeline_stages.is_some() || keys.expert_parallel_size.is_some() {
+                return refuse(
+                    "gives each host a stage of its own: leave out pipeline_stages and expert_parallel_size",
+                );
+            }
+        }
         [
             ("parallelism.pipeline_stages", keys.pipeline_stages, HOSTS_MAX),
             ("parallelism.microbatch_tokens", keys.microbatch_tokens, ASSIGNMENTS_PER_STEP_MAX),

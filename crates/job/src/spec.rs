@@ -143,6 +143,7 @@ impl JobSpec {
     /// The first protocol whose processes can read all its keys, unless those of protocol 14 can.
     pub fn protocol_needed(&self) -> Option<u32> {
         let has_keys_of_protocol_16 = self.data.doubt.is_some()
+            || self.parallelism.whole_layers.is_some()
             || self.lora.as_ref().is_some_and(|lora| !lora.modules_to_save.is_empty())
             || self.init.as_ref().is_some_and(|init| init.adapter.is_some())
             || self.base.as_ref().is_some_and(BaseModel::has_side_files)
@@ -242,6 +243,9 @@ pub struct ParallelismConfig {
     /// Into about how many runs of layers a replica group is cut.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pipeline_stages: Option<usize>,
+    /// Whether each host holds all experts of its layers, so that only hidden states travel.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub whole_layers: Option<bool>,
     /// Microbatches that a replica group works on at once.
     pub microbatches_in_flight: Option<usize>,
     /// Whether activations are recomputed in the backward pass.

@@ -98,6 +98,11 @@ impl Context {
         self.placement.parallelism.pipeline_stages > 1
     }
 
+    /// Whether a microbatch passes each layer on one host, which has all of its experts.
+    pub fn has_whole_layers(&self) -> bool {
+        self.placement.parallelism.has_whole_layers()
+    }
+
     /// The hosts that this one may trade tokens or hidden states with.
     pub fn token_peers(&self) -> impl Iterator<Item = usize> {
         let last = self.model().moe_layers();

@@ -159,8 +159,7 @@ impl Ring<'_> {
     /// Whether the next rank needs the weights with this sample. Call it once for each.
     fn sends_weights(&self, hop: usize, unit: Unit) -> bool {
         let Unit::ExpertChunk { layer, expert, is_watched } = unit else { return false };
-        let holders = &self.batch.context.holders;
-        holders.of_expert(holders.coordinates[self.next].group, layer, expert as usize) != self.next
+        !self.batch.context.holders.holds_expert(self.next, layer, expert as usize)
             && (!is_watched || hop == TO_THIRD || self.watched_by_next.lock().insert((layer, expert)))
     }
 
@@ -170,7 +169,7 @@ impl Ring<'_> {
         else {
             return sent;
         };
-        if context.holders.of_expert(context.group(), layer, expert as usize) == context.rank {
+        if context.holders.holds_expert(context.rank, layer, expert as usize) {
             return Vec::new();
         }
         let kept = self.watched.lock().entry((layer, expert)).or_default().clone();
@@ -354,11 +353,11 @@ impl Ring<'_> {
     }
 }
 
-/// Samples fill the waits for the group's other hosts. A host that is a group by itself has no such waits, and the previous
-/// rank would stand still until it had run out of microbatches.
+/// Samples fill the waits for the group's other hosts. A host that is a group by itself has no such waits, nor has the busiest
+/// replica of a whole layer, and the previous rank would stand still until it had run out of microbatches.
 pub(crate) fn review_priority(context: &Context) -> Priority {
     let never_waits = context.others_in_group().next().is_none() && context.placement.hosts.len() > 1;
-    if never_waits { Priority::Dense(0) } else { Priority::WhenIdle }
+    if never_waits || context.has_whole_layers() { Priority::Dense(0) } else { Priority::WhenIdle }
 }
 
 fn task(priority: Priority) -> Task {

@@ -15,6 +15,9 @@ const CROWDED_LOAD_MAX: f64 = 1.1;
 /// A smaller model gets a pipeline only if it asks for one. A whole replica of it costs a host little.
 const PIPELINE_PARAMETERS_MIN: u64 = 1 << 26;
 
+/// A microbatch keeps only one host of whole layers busy, so with fewer the line would do little but fill and drain.
+const WHOLE_LAYER_MICROBATCHES_PER_HOST_MIN: usize = 3;
+
 const WIDE_STAGE_COUNTS: [usize; 2] = [4, 8];
 
 pub(super) fn groups_max(job: &Job, hosts: usize) -> usize {
@@ -44,11 +47,10 @@ pub(super) fn stage_counts(
     microbatches: usize,
 ) -> Vec<usize> {
     let halves = |most: usize| (0..=most.ilog2()).map(move |power| most >> power);
-    let is_small = || model.expert_parameters() + model.dense_parameters() < PIPELINE_PARAMETERS_MIN;
     let mut counts = match job.spec.parallelism.pipeline_stages.map(|asked| asked.min(size)) {
         _ if job.spec.torch.is_some() => vec![1],
         Some(asked) => ascending(halves(asked).chain(asked.saturating_sub(3).max(1)..asked)),
-        None if model.expert_parameters() < PIPELINE_PARAMETERS_MIN && is_small() => vec![1],
+        None if is_small(model) => vec![1],
         // With fewer microbatches than it is deep, most of a pipeline would always be idle.
         None => {
             // After a loss, a few wide stages should stay nearly as wide as they were.
@@ -59,6 +61,23 @@ pub(super) fn stage_counts(
     // Only spill levels the hosts within a stage.
     counts.retain(|&stages| job.spec.balance.spill || stages == 1 || stages == size);
     counts
+}
+
+/// Whether a job on so many `hosts` may get whole layers.
+pub(super) fn tries_whole_layers(job: &Job, model: &ModelDescription, hosts: usize) -> bool {
+    let (spec, asked) = (&job.spec, job.spec.parallelism);
+    let suits = || {
+        let is_free =
+            asked.pipeline_stages.is_none() && asked.expert_parallel_size.is_none() && spec.balance.spill;
+        let fills_the_line = job.batch_layout().microbatches >= WHOLE_LAYER_MICROBATCHES_PER_HOST_MIN * hosts;
+        is_free && fills_the_line && !is_small(model)
+    };
+    hosts > 1 && spec.torch.is_none() && asked.whole_layers.unwrap_or_else(suits)
+}
+
+fn is_small(model: &ModelDescription) -> bool {
+    model.expert_parameters() < PIPELINE_PARAMETERS_MIN
+        && model.expert_parameters() + model.dense_parameters() < PIPELINE_PARAMETERS_MIN
 }
 
 fn ascending(counts: impl Iterator<Item = usize>) -> Vec<usize> {

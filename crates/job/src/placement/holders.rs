@@ -1,18 +1,20 @@
 //! Which hosts of each replica group compute each layer, and so which hosts hold each replica.
 //!
 //! Invariants:
-//! - Each group has one replica of every expert, on one of its layer's hosts.
+//! - Each group has one replica of every expert, on one of its layer's hosts. With whole layers, each of those has one.
 //! - That host is the expert's owner, or else is at the owner's position within its group, as far as an even share
 //!   allows. A host then trades weights and gradients with few others.
 //! - All hosts of a layer hold its dense weights, and at least three of the job's hosts do, so that a third can say
 //!   which of two computes wrongly.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use trimtab_model::ModelDescription;
 
 use super::candidates::PLANNED_LOAD_MAX;
-use super::{Chunks, KeptShares, LOAD_MAX, Pipeline, Placement, Speeds};
+use super::whole_layers::{Line, Setting, room};
+use super::{Budget, Chunks, KeptShares, LOAD_MAX, Pipeline, Placement, Replica, Speeds};
 
 pub(super) const DENSE_HOLDERS_MIN: usize = 3;
 /// New cuts send all weights once more, so they must promise a group at least this part of its time.
@@ -52,6 +54,9 @@ pub struct Holders {
     groups: Vec<Group>,
     experts: usize,
     head_stage: usize,
+    /// With whole layers, by rank. Otherwise it is empty.
+    budgets: Vec<Budget>,
+    in_flight: usize,
 }
 
 struct Group {
@@ -66,15 +71,19 @@ struct Group {
 impl Holders {
     /// Every host derives the same holders from the same placement and speeds.
     pub fn new(placement: &Placement, chunks: &Chunks, speeds: &Speeds) -> Self {
-        Self::with(placement, chunks, speeds, KeptShares::new(chunks.description().moe_layers()))
+        let kept = KeptShares::new(chunks.description().moe_layers());
+        // The planner has found a line of whole layers for the speeds with which a generation starts.
+        Self::with(placement, chunks, speeds, kept.clone())
+            .or_else(|| Self::with(placement, chunks, &Speeds::of_placement(placement), kept))
+            .expect("the plan fits its hosts")
     }
 
-    /// The holders whose cuts follow these speeds, and what the layers have kept.
+    /// The holders whose cuts follow these speeds, and what the layers have kept. Call it if [`Self::is_outdated`].
     pub fn recut(&self, placement: &Placement, chunks: &Chunks, speeds: &Speeds) -> Self {
-        Self::with(placement, chunks, speeds, self.kept.clone())
+        Self::with(placement, chunks, speeds, self.kept.clone()).expect("there are better cuts")
     }
 
-    fn with(placement: &Placement, chunks: &Chunks, speeds: &Speeds, kept: KeptShares) -> Self {
+    fn with(placement: &Placement, chunks: &Chunks, speeds: &Speeds, kept: KeptShares) -> Option<Self> {
         let (groups, model) = (&placement.parallelism.groups, chunks.description());
         let mut coordinates = vec![Coordinates::default(); placement.hosts.len()];
         for (group, ranks) in groups.iter().enumerate() {
@@ -97,9 +106,23 @@ impl Holders {
                 layers.flat_map(|(layer, owners)| spread(owners, group, &pipeline, layer)).collect();
             Group { ranks: ranks.clone(), pipeline, load_without_drops, ep_ranks }
         };
-        let groups: Vec<Group> = groups.iter().enumerate().map(of_group).collect();
-        let spans = spans(&groups, model.stages.len());
-        Self { coordinates, spans, kept, groups, experts: model.experts, head_stage: model.head_stage }
+        let (groups, spans, budgets) = if placement.parallelism.has_whole_layers() {
+            let (line, budgets) = fastest_line(placement, model, speeds, &kept)?;
+            let Line { pipeline, checkers, .. } = line;
+            let (ranks, ep_ranks) = (groups[0].clone(), vec![0; owners.len()]);
+            let groups = vec![Group { ranks, pipeline, load_without_drops: 1.0, ep_ranks }];
+            let spans =
+                spans(&groups, model.stages.len(), |layer| groups[0].with_checkers(layer, &checkers[layer]));
+            let budgets = coordinates.iter().map(|it| budgets[it.position].clone()).collect();
+            (groups, spans, budgets)
+        } else {
+            let groups: Vec<Group> = groups.iter().enumerate().map(of_group).collect();
+            let spans = spans(&groups, model.stages.len(), |layer| with_neighbours(&groups, layer));
+            (groups, spans, Vec::new())
+        };
+        let (experts, head_stage) = (model.experts, model.head_stage);
+        let in_flight = placement.parallelism.memory.microbatches_in_flight;
+        Some(Self { coordinates, spans, kept, groups, experts, head_stage, budgets, in_flight })
     }
 
     /// Takes in the share of its assignments that each layer has kept in a step under these cuts.
@@ -114,8 +137,16 @@ impl Holders {
     pub fn is_outdated(&self, placement: &Placement, chunks: &Chunks, speeds: &Speeds) -> bool {
         let model = chunks.description();
         let would_gain = |group: &Group| {
-            let fastest = fastest_pipeline(placement, model, &group.ranks, speeds);
-            let (best, load_max) = level_enough(fastest, placement, model, &group.ranks, &self.kept);
+            let (best, load_max) = if self.has_whole_layers() {
+                let Some((line, _)) = fastest_line(placement, model, speeds, &self.kept) else {
+                    return false;
+                };
+                let load_max = line_load_max(&self.kept).max(line.pipeline.load_with(&self.kept));
+                (line.pipeline, load_max * RECUT_OVERLOAD_MIN)
+            } else {
+                let fastest = fastest_pipeline(placement, model, &group.ranks, speeds);
+                level_enough(fastest, placement, model, &group.ranks, &self.kept)
+            };
             let speeds = speeds.of_each(&group.ranks);
             let time = |pipeline: &Pipeline| {
                 pipeline.work(model).iter().zip(&speeds).map(|(work, speed)| work / speed).fold(0.0, f64::max)
@@ -138,7 +169,43 @@ impl Holders {
         positions.contains(&position).then(|| position - positions.start)
     }
 
-    /// The `ep_rank` that holds each expert of a layer in `group`.
+    fn has_whole_layers(&self) -> bool {
+        !self.budgets.is_empty()
+    }
+
+    /// With whole layers, the hosts of which any can compute a microbatch of `layer`, by `ep_rank`.
+    pub fn replicas(&self, layer: usize) -> Vec<Replica> {
+        let Group { ranks, pipeline, .. } = &self.groups[0];
+        let replicas = pipeline.parts(layer).iter().map(|part| Replica {
+            rank: ranks[part.positions.start] as usize,
+            share: part.tokens,
+            room: room(self.in_flight, part.tokens),
+        });
+        replicas.collect()
+    }
+
+    /// What `rank` does with its spare memory, if it holds whole layers.
+    pub fn budget(&self, rank: usize) -> Option<&Budget> {
+        self.budgets.get(rank)
+    }
+
+    /// Whether `rank` has a replica of an expert.
+    pub fn holds_expert(&self, rank: usize, layer: usize, expert: usize) -> bool {
+        match self.has_whole_layers() {
+            true => self.ep_rank(rank, layer).is_some(),
+            false => self.of_expert(self.coordinates[rank].group, layer, expert) == rank,
+        }
+    }
+
+    /// All ranks that have one, group after group.
+    pub fn replicas_of_expert(&self, layer: usize, expert: usize) -> Vec<usize> {
+        match self.has_whole_layers() {
+            true => self.hosts_of(0, layer).iter().map(|&rank| rank as usize).collect(),
+            false => (0..self.groups.len()).map(|group| self.of_expert(group, layer, expert)).collect(),
+        }
+    }
+
+    /// The `ep_rank` that holds each expert of a layer in `group`. With whole layers it is the first, since all do.
     pub fn of_layer(&self, group: usize, layer: usize) -> &[u32] {
         &self.groups[group].ep_ranks[layer * self.experts..][..self.experts]
     }
@@ -166,7 +233,7 @@ impl Holders {
     pub fn held_by(&self, rank: usize) -> impl Iterator<Item = (usize, u32)> {
         let group = self.coordinates[rank].group;
         let all = (0..self.groups[group].ep_ranks.len()).map(|it| (it / self.experts, it % self.experts));
-        all.filter(move |&(layer, expert)| self.of_expert(group, layer, expert) == rank)
+        all.filter(move |&(layer, expert)| self.holds_expert(rank, layer, expert))
             .map(|(layer, expert)| (layer, expert as u32))
     }
 
@@ -204,6 +271,12 @@ impl Holders {
 impl Group {
     fn hosts_of(&self, layer: usize) -> &[u32] {
         &self.ranks[self.pipeline.positions(layer)]
+    }
+
+    /// The hosts of a layer with those at the positions of its `checkers`.
+    fn with_checkers(&self, layer: usize, checkers: &[usize]) -> Vec<u32> {
+        let positions = BTreeSet::from_iter(self.pipeline.positions(layer).chain(checkers.iter().copied()));
+        positions.into_iter().map(|position| self.ranks[position]).collect()
     }
 
     /// `within_stage` gives the shares of one stage's ranks.
@@ -248,23 +321,52 @@ fn level_enough(
     (level, load_max)
 }
 
-fn spans(groups: &[Group], layers: usize) -> Vec<Span> {
+/// The most load that a line of whole layers is to give a host. Drops vary from step to step, and so need some room.
+fn line_load_max(kept: &KeptShares) -> f64 {
+    match (kept.cuts_lag(), kept.are_unequal()) {
+        (true, _) => MAKING_UP_LOAD,
+        (false, true) => PLANNED_LOAD_MAX,
+        (false, false) => LOAD_MAX,
+    }
+}
+
+/// With each position's budget. If memory forbids so level a line, it is the most level one that fits.
+fn fastest_line(
+    placement: &Placement,
+    model: &ModelDescription,
+    speeds: &Speeds,
+    kept: &KeptShares,
+) -> Option<(Line, Vec<Budget>)> {
+    let (plan, ranks) = (&placement.parallelism, &placement.parallelism.groups[0]);
+    let hosts = Vec::from_iter(ranks.iter().map(|&rank| placement.hosts[rank as usize]));
+    let in_flight = plan.memory.microbatches_in_flight;
+    let setting = Setting { model, plan: plan.whole_layers.as_ref()?, in_flight, hosts: &hosts };
+    let (speeds, load_max) = (speeds.of_each(ranks), line_load_max(kept));
+    let mut loads = [1.0, 1.05, 1.1, 1.2, 1.4].into_iter().map(|factor| factor * load_max);
+    let line = loads.find_map(|load| setting.line(&speeds, kept, load))?;
+    let budgets = (0..hosts.len()).map(|position| setting.budget(&line, position)).collect();
+    Some((line, budgets))
+}
+
+/// `ranks` gives the hosts that hold a layer's dense weights.
+fn spans(groups: &[Group], layers: usize, ranks: impl Fn(usize) -> Vec<u32>) -> Vec<Span> {
     let is_cut = |&layer: &usize| groups.iter().any(|group| group.pipeline.is_cut_before(layer));
     let ends = Vec::from_iter([0].into_iter().chain((1..layers).filter(is_cut)).chain([layers]));
-    let span = |ends: &[usize]| {
-        let mut runs = Vec::from_iter(groups.iter().map(|group| group.pipeline.positions(ends[0])));
-        let mut missing = DENSE_HOLDERS_MIN.saturating_sub(runs.iter().map(Range::len).sum());
-        // Later hosts have fewer activations, and so more room.
-        for (run, group) in runs.iter_mut().zip(groups) {
-            let length = group.ranks.len().min(run.len() + missing);
-            let start = run.start.min(group.ranks.len() - length);
-            missing -= length - run.len();
-            *run = start..start + length;
-        }
-        let ranks = groups.iter().zip(runs).flat_map(|(group, run)| &group.ranks[run]).copied().collect();
-        Span { layers: ends[0]..ends[1], ranks }
-    };
-    ends.windows(2).map(span).collect()
+    ends.windows(2).map(|ends| Span { layers: ends[0]..ends[1], ranks: ranks(ends[0]) }).collect()
+}
+
+/// The hosts of a layer, with as many neighbours as its cross-check needs.
+fn with_neighbours(groups: &[Group], layer: usize) -> Vec<u32> {
+    let mut runs = Vec::from_iter(groups.iter().map(|group| group.pipeline.positions(layer)));
+    let mut missing = DENSE_HOLDERS_MIN.saturating_sub(runs.iter().map(Range::len).sum());
+    // Later hosts have fewer activations, and so more room.
+    for (run, group) in runs.iter_mut().zip(groups) {
+        let length = group.ranks.len().min(run.len() + missing);
+        let start = run.start.min(group.ranks.len() - length);
+        missing -= length - run.len();
+        *run = start..start + length;
+    }
+    groups.iter().zip(runs).flat_map(|(group, run)| &group.ranks[run]).copied().collect()
 }
 
 /// The `ep_rank` of the holder of each of one layer's experts in `group`.

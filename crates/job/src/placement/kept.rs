@@ -8,6 +8,8 @@ const SMOOTHING: f64 = 0.1;
 const SMOOTHING_IF_LAGGING: f64 = 0.5;
 /// They lag while the busiest hosts' excess adds up to this part of a host's step.
 const LAGGING_EXCESS_MIN: f64 = 0.25;
+/// Layers count as equal while each keeps this part of what any other does.
+const EQUAL_MIN: f64 = 0.98;
 
 /// What each layer has kept in the recent steps of a generation.
 #[derive(Clone)]
@@ -43,6 +45,12 @@ impl KeptShares {
     /// Whether the next steps must make up for earlier ones.
     pub(super) fn cuts_lag(&self) -> bool {
         self.excess > LAGGING_EXCESS_MIN * self.total()
+    }
+
+    /// Whether some layer keeps noticeably less than another.
+    pub(super) fn are_unequal(&self) -> bool {
+        let most = self.by_layer.iter().copied().fold(0.0, f64::max);
+        self.by_layer.iter().any(|&share| share < EQUAL_MIN * most)
     }
 
     fn total(&self) -> f64 {

@@ -3,6 +3,8 @@
 //! Memory does not depend on `tokens_per_step`, apart from the drop records: a host holds only the microbatches that
 //! are in flight.
 
+use std::collections::BTreeSet;
+
 use trimtab_model::{ChunkSize, ModelDescription, Stage};
 use trimtab_numerics::wire::RowFormat;
 
@@ -11,7 +13,8 @@ use super::group_shape::{GroupShape, Holding};
 use super::owners::StateSizes;
 use super::saving::packed_gradient_bytes;
 use super::stragglers::{LIMITED_TOKEN_SHARE, TOKEN_SHARE_MAX};
-use super::{MemoryPlan, SavePlan};
+use super::whole_layers::LayerBytes;
+use super::{MemoryPlan, SavePlan, WholeLayers};
 use crate::{BatchLayout, Job};
 
 /// A plan's memory has room for the cross-check of one unit in this many.
@@ -42,6 +45,8 @@ const STRETCH_USUAL_MAX: f64 = 1.05;
 /// The microbatches in flight that a pipeline may have, over those that would just give every host work. With the last,
 /// half of the hosts idle.
 const PIPELINE_IN_FLIGHT: [f64; 13] = [5.0, 4.4, 3.9, 3.4, 3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.7, 0.5];
+/// Those whose rows a replica of whole layers is working on. Its experts go first, so few wait for them.
+const WHOLE_MICROBATCHES_AT_WORK: u64 = 3;
 const F32_BYTES: u64 = size_of::<f32>() as u64;
 const SUM_BYTES: u64 = size_of::<i32>() as u64;
 
@@ -89,6 +94,18 @@ struct Surplus {
     tokens: f64,
     /// Of a pipeline's length.
     stretch: f64,
+}
+
+/// What the fullest host needs for the chunks that it owns.
+struct Owner {
+    /// Those that are trained.
+    weights: u64,
+    /// Their working copies, and the frozen weights.
+    copy_bytes: u64,
+    /// Their state, and all else that any host has all the time.
+    lasting_bytes: u64,
+    save_bytes: u64,
+    update_bytes: u64,
 }
 
 pub(super) struct MemoryModel<'a> {
@@ -228,33 +245,106 @@ impl<'a> MemoryModel<'a> {
     }
 
     fn bytes(&self, share: Share, plan: MemoryPlan, surplus: Surplus) -> u64 {
-        let Self { model, state, job: Job { spec, .. }, .. } = self;
-        let (state_bytes, threads) = (state.most_bytes(share.hosts, 1), share.threads as u64);
-        let owned =
-            (state_bytes as f64 / model.expert.state_bytes() as f64 * model.expert.parameters as f64) as u64;
-        let logged_bytes = self.saving.logged_bytes / share.hosts as u64;
-        let frozen_bytes = self.frozen.most_bytes(share.hosts, 1);
-        let save_bytes = (2 * (state_bytes + frozen_bytes)).min(SAVE_BUFFER_BYTES) + logged_bytes;
-        // A chunk is updated twice, from two copies of its gradient, and its last working copy waits for the next broadcast.
-        let updated_bytes = threads.min(state.most_experts(share.hosts, 1)) * state.expert_bytes[0];
-        let update_bytes = 2 * updated_bytes.max(threads * state.largest_other_bytes).min(state_bytes)
-            + owned * (SUM_BYTES + self.copy_bytes())
-            + logged_bytes;
+        let Owner { weights, copy_bytes, lasting_bytes, save_bytes, update_bytes } =
+            self.owner(share.hosts, share.threads);
         // With one stage, an owner holds a replica of each of its chunks.
-        let (unheld, unheld_frozen_bytes) =
-            if share.shape.is_pipeline() { (owned, frozen_bytes) } else { (0, 0) };
+        let (unheld, unheld_bytes) = if share.shape.is_pipeline() { (weights, copy_bytes) } else { (0, 0) };
         let fullest = share.shape.holdings.iter().map(|holding| {
             let [lasting_bytes, pass_bytes] =
                 self.holding_bytes(share, holding, plan, surplus, [unheld, save_bytes]);
             lasting_bytes + pass_bytes.max(update_bytes)
         });
-        BASE_BYTES
-            + state_bytes
-            + unheld * self.copy_bytes()
-            + unheld_frozen_bytes
-            + fullest.max().unwrap_or(0)
-            + spec.logged_per_host(share.hosts, self.may_collapse) * DROP_RECORD_BYTES
-            + spec.history_memory_bytes(share.hosts)
+        lasting_bytes + unheld_bytes + fullest.max().unwrap_or(0)
+    }
+
+    fn owner(&self, hosts: usize, threads: usize) -> Owner {
+        let Self { model, state, job: Job { spec, .. }, .. } = self;
+        let (state_bytes, threads) = (state.most_bytes(hosts, 1), threads as u64);
+        let weights =
+            (state_bytes as f64 / model.expert.state_bytes() as f64 * model.expert.parameters as f64) as u64;
+        let logged_bytes = self.saving.logged_bytes / hosts as u64;
+        let frozen_bytes = self.frozen.most_bytes(hosts, 1);
+        // A chunk is updated twice, from two copies of its gradient, and its last working copy waits for the next broadcast.
+        let updated_bytes = threads.min(state.most_experts(hosts, 1)) * state.expert_bytes[0];
+        Owner {
+            weights,
+            copy_bytes: weights * self.copy_bytes() + frozen_bytes,
+            lasting_bytes: BASE_BYTES
+                + state_bytes
+                + spec.logged_per_host(hosts, self.may_collapse) * DROP_RECORD_BYTES
+                + spec.history_memory_bytes(hosts),
+            save_bytes: (2 * (state_bytes + frozen_bytes)).min(SAVE_BUFFER_BYTES) + logged_bytes,
+            update_bytes: 2 * updated_bytes.max(threads * state.largest_other_bytes).min(state_bytes)
+                + weights * (SUM_BYTES + self.copy_bytes())
+                + logged_bytes,
+        }
+    }
+
+    /// What whole layers need on so many `hosts`, of which none has more than so many `threads`.
+    pub fn whole_layers(&self, hosts: usize, threads: usize, plan: MemoryPlan) -> WholeLayers {
+        let (Self { model, layout, row_bytes, .. }, owner) = (self, self.owner(hosts, threads));
+        let (chunk_tokens, head) = (self.chunk_tokens(), model.moe_layers());
+        let (tokens, hidden) = (chunk_tokens * layout.chunks_in(0) as u64, model.hidden as u64);
+        let (asked, one_in) = (self.job.spec.parallelism.recompute, self.job.spec.checks.one_in);
+        // A stage's working copies with their arrangement, and its sums.
+        let dense_bytes = |stage: usize| {
+            let trained = self.trained_stage_parameters[stage];
+            let weights_bytes = self.frozen_stage_bytes[stage] + model.stages[stage].weights_bytes;
+            [weights_bytes + trained * self.copy_bytes(), trained * SUM_BYTES]
+        };
+        let of_layer = |layer: usize| {
+            let [least_bytes, stored_bytes] = [asked != Some(false), asked == Some(true)]
+                .map(|recompute| self.saved_bytes_per_token(&(layer..layer + 1), recompute));
+            let stages = BTreeSet::from([layer, if layer == head { model.head_stage } else { layer }]);
+            let [weights_bytes, sums_bytes] =
+                [0, 1].map(|of| stages.iter().map(|&stage| dense_bytes(stage)[of]).sum::<u64>());
+            let [experts, trained, frozen_bytes] = match layer < head {
+                true => [
+                    1,
+                    model.sum_in_expert(layer, |it| it.trained_parameters() as u64),
+                    model.sum_in_expert(layer, ChunkSize::frozen_bytes),
+                ]
+                .map(|each| each * model.experts as u64),
+                false => [0; 3],
+            };
+            let rows_bytes = experts.min(1) * (row_bytes + model.top_k as u64 * TABLE_BYTES_PER_ASSIGNMENT);
+            // The host that checks a token chunk has its recording and its activations for as long as the first has those.
+            let sample_bytes =
+                self.recording_bytes_per_token(&(layer..layer + 1), false) + model.live_bytes_per_token;
+            let checking_bytes = chunk_tokens * sample_bytes;
+            let at_once = threads.min(plan.chunks_at_once) as u64;
+            // A second arrangement of the dense weights checks the first.
+            let second_bytes = stages.iter().map(|&it| model.stages[it].weights_bytes).max().unwrap_or(0);
+            LayerBytes {
+                replica: weights_bytes
+                    + sums_bytes
+                    + frozen_bytes
+                    + trained * (self.copy_bytes() + SUM_BYTES)
+                    + checking_bytes,
+                loaded: experts * model.expert_weights_bytes,
+                checker: weights_bytes + checking_bytes,
+                scratch: at_once
+                    * (self.scratch_bytes(layer, asked != Some(false)) + F32_BYTES * chunk_tokens * hidden)
+                    + second_bytes,
+                microbatch: tokens
+                    * (least_bytes.max(F32_BYTES * hidden) + rows_bytes + sample_bytes / one_in)
+                    + (layout.balance_groups * model.experts) as u64 * STATISTICS_BYTES_PER_EXPERT,
+                stored: tokens * stored_bytes.saturating_sub(least_bytes),
+            }
+        };
+        let layers = Vec::from_iter((0..=head).map(of_layer));
+        // The update has the memory of the sums, of which a host has at least those of the smallest layer.
+        let sums_bytes = (0..=head).map(|layer| layers[layer].replica / 2).min().unwrap_or(0);
+        let waiting_bytes = owner.save_bytes + 2 * unsettled_bytes_max(model) as u64;
+        let pass_bytes = WHOLE_MICROBATCHES_AT_WORK * tokens * self.working_bytes_per_token()
+            + waiting_bytes.max(owner.weights * SUM_BYTES);
+        WholeLayers {
+            host_bytes: owner.lasting_bytes
+                + owner.copy_bytes
+                + pass_bytes.max(owner.update_bytes.saturating_sub(sums_bytes)),
+            thread_bytes: self.thread_scratch_bytes() + model.expert_weights_bytes,
+            layers,
+        }
     }
 
     /// What a host keeps for its layers all the time, and what a pass adds. It owns `unheld` weights beside its replicas.
@@ -279,7 +369,7 @@ impl<'a> MemoryModel<'a> {
         let frozen_expert = ChunkSize::frozen(model.expert.parameters, model.freezes_experts_in_f32);
         let frozen_bytes = holding.stages.iter().map(|&it| self.frozen_stage_bytes[it]).sum::<u64>()
             + (experts - trained_experts) * frozen_expert.bytes();
-        let chunk_tokens = (layout.chunk_sequences * layout.seq_len) as u64;
+        let chunk_tokens = self.chunk_tokens();
         let in_flight = plan.microbatches_in_flight.min(share.microbatches);
 
         let expert_threads = threads.min(experts.max(1));
@@ -306,28 +396,18 @@ impl<'a> MemoryModel<'a> {
                 + (borrowed_bytes * expert_parameters as f64) as u64,
         );
 
-        let scratch = |stage: &Stage| {
-            let recomputed_bytes = if plan.recompute { stage.activation_bytes_per_token } else { 0 };
-            stage.scratch_bytes + chunk_tokens * (stage.scratch_bytes_per_token + recomputed_bytes)
-        };
         let (head, layers): (Vec<usize>, _) =
             holding.stages.iter().partition(|&&it| it == model.moe_layers());
         let largest_scratch =
-            |of: &[usize]| of.iter().map(|&it| scratch(&model.stages[it])).max().unwrap_or(0);
+            |of: &[usize]| of.iter().map(|&it| self.scratch_bytes(it, plan.recompute)).max().unwrap_or(0);
         let chunk_scratch_bytes =
             largest_scratch(&head) + largest_scratch(&layers) + 4 * chunk_tokens * hidden;
-        let thread_scratch_bytes = model.thread_scratch_bytes
-            + layout.expert_chunk_rows as u64 * (16 * hidden + 2 * expert_parameters / hidden)
-            + 8 * (layout.seq_len * model.experts) as u64;
-        let scratch_bytes =
-            threads.min(plan.chunks_at_once as u64) * chunk_scratch_bytes + threads * thread_scratch_bytes;
+        let scratch_bytes = threads.min(plan.chunks_at_once as u64) * chunk_scratch_bytes
+            + threads * self.thread_scratch_bytes();
 
         // One token chunk that is computed again, and the samples that wait here and at the next rank.
-        let recording_bytes = |layers: &std::ops::Range<usize>| {
-            let routed = layers.end.min(model.moe_layers()) - layers.start;
-            self.saved_bytes_per_token(layers, plan.recompute) + 16 * hidden * routed as u64
-        };
-        let recordings = holding.tokens.iter().map(|(layers, _)| recording_bytes(layers));
+        let recordings =
+            holding.tokens.iter().map(|(layers, _)| self.recording_bytes_per_token(layers, plan.recompute));
         let watched_experts =
             (holding.tokens.len() as u64).max(experts / self.job.spec.checks.one_in.max(PLANNED_ONE_IN_MIN));
         let cross_check_bytes = chunk_tokens * (recordings.max().unwrap_or(0) + model.live_bytes_per_token)
@@ -370,6 +450,35 @@ impl<'a> MemoryModel<'a> {
         )
     }
 
+    fn chunk_tokens(&self) -> u64 {
+        (self.layout.chunk_sequences * self.layout.seq_len) as u64
+    }
+
+    /// For computing a stage on one token chunk.
+    fn scratch_bytes(&self, stage: usize, recompute: bool) -> u64 {
+        let stage = &self.model.stages[stage];
+        let recomputed_bytes = if recompute { stage.activation_bytes_per_token } else { 0 };
+        stage.scratch_bytes + self.chunk_tokens() * (stage.scratch_bytes_per_token + recomputed_bytes)
+    }
+
+    fn thread_scratch_bytes(&self) -> u64 {
+        let (Self { model, layout, .. }, hidden) = (self, self.model.hidden as u64);
+        model.thread_scratch_bytes
+            + layout.expert_chunk_rows as u64 * (16 * hidden + 2 * model.expert.parameters as u64 / hidden)
+            + 8 * (layout.seq_len * model.experts) as u64
+    }
+
+    /// Of a token chunk that is checked in these layers.
+    fn recording_bytes_per_token(&self, layers: &std::ops::Range<usize>, recompute: bool) -> u64 {
+        let routed = layers.end.min(self.model.moe_layers()) - layers.start;
+        self.saved_bytes_per_token(layers, recompute) + 16 * (self.model.hidden * routed) as u64
+    }
+
+    /// Of a token chunk that is at work in some layer.
+    fn working_bytes_per_token(&self) -> u64 {
+        self.model.live_bytes_per_token + 3 * self.model.top_k as u64 * self.row_bytes
+    }
+
     /// Of a weight in a working copy.
     fn copy_bytes(&self) -> u64 {
         if self.job.spec.has_exact_weights() { 4 } else { 2 }
@@ -404,10 +513,9 @@ impl<'a> MemoryModel<'a> {
         // Experts keep their inputs for the backward pass. Their outputs exist for one layer at a time, at both ends.
         let kept_bytes =
             holding.rows * *row_bytes as f64 + holding.assignments * TABLE_BYTES_PER_ASSIGNMENT as f64;
-        let working_bytes = model.live_bytes_per_token + 3 * model.top_k as u64 * row_bytes;
         let bytes = holding.tokens.iter().map(saved_bytes).sum::<f64>()
             + in_group * kept_bytes
-            + chunks(1.0 / share.shape.size as f64) * working_bytes as f64;
+            + chunks(1.0 / share.shape.size as f64) * self.working_bytes_per_token() as f64;
         (bytes * (layout.chunk_sequences * layout.seq_len) as f64) as u64
     }
 }

@@ -3,6 +3,7 @@
 //! The hosts are divided into *replica groups*. Each group holds a replica of the model and computes its own
 //! microbatches, so tokens never leave their group. With one group only tokens travel; with a group for each host
 //! only weights and gradients do. Within a group, each layer has its own hosts: all of them, or a stage of a pipeline.
+//! Those hosts share the layer's experts, or else each holds the *whole layer* and computes some of its microbatches.
 //! Apart from that, each checkpoint chunk has one *owner*, which keeps its optimizer state, updates it and saves it.
 
 mod candidates;
@@ -24,11 +25,13 @@ mod saving;
 mod schedule;
 mod step_time;
 mod stragglers;
+mod whole_layers;
 
 use std::cmp::Ordering;
 
 use crate::{Job, JobSpec};
 use serde::{Deserialize, Serialize};
+use trimtab_net::Since;
 
 pub use chunks::{Bucket, Chunks, Content};
 pub use cost::Candidate;
@@ -46,6 +49,10 @@ pub use saving::{ROLLBACK_STEPS_MAX, SavePlan, stable_disk_bytes};
 pub use schedule::{Done, LOAD_MAX, Schedule, TokenHolder, TokenHolders};
 pub use step_time::{MachineSpeeds, StepWork};
 pub use stragglers::Speeds;
+pub use whole_layers::{Budget, Replica, WholeLayers};
+
+/// The first protocol whose hosts can hold whole layers.
+pub const WHOLE_LAYERS_PROTOCOL: u32 = 16;
 
 /// What placement needs to know about one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +104,9 @@ pub struct Parallelism {
     pub weight_bytes: u64,
     /// What a step's duration is estimated from.
     pub work: StepWork,
+    /// Present if each host holds all experts of its layers. There is then one group, with a stage for each host.
+    #[serde(with = "Since::<WHOLE_LAYERS_PROTOCOL>")]
+    pub whole_layers: Option<WholeLayers>,
 }
 
 /// The choices that trade memory for speed.
@@ -146,6 +156,11 @@ impl Parallelism {
     pub fn candidates(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
         cost::ranked(job, hosts)
     }
+
+    /// Whether a microbatch passes each layer on one host.
+    pub fn has_whole_layers(&self) -> bool {
+        self.whole_layers.is_some()
+    }
 }
 
 impl Placement {
@@ -166,7 +181,11 @@ impl Placement {
     pub fn without_ranks(&self) -> Self {
         Self {
             hosts: Vec::new(),
-            parallelism: Parallelism { groups: Vec::new(), ..self.parallelism },
+            parallelism: Parallelism {
+                groups: Vec::new(),
+                whole_layers: self.parallelism.whole_layers.clone(),
+                ..self.parallelism
+            },
             owners: Vec::new(),
         }
     }

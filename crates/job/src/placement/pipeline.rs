@@ -19,7 +19,7 @@ use super::stragglers::LIMITED_TOKEN_SHARE;
 
 /// A cut moves to the end of a layer if that changes no interval by more than this part. A sliver of a layer would cost
 /// all of its dense weights, and an exchange of tokens.
-const SLIVER: f64 = 0.03;
+pub(super) const SLIVER: f64 = 0.03;
 /// A stage that is exactly at a limit must not seem to be beyond it.
 const ROUNDING: f64 = 1e-9;
 
@@ -75,6 +75,22 @@ impl Pipeline {
         Self { parts: (0..model.stages.len()).map(of_layer).collect(), cuts }
     }
 
+    /// With a stage for each host, which holds all experts of its layers. The `places` of its cuts count layers.
+    pub(super) fn of_whole_layers(model: &ModelDescription, places: &[f64]) -> Self {
+        let (ends, mut parts) = (layer_ends(model), vec![Vec::new(); model.stages.len()]);
+        for (host, interval) in places.windows(2).enumerate() {
+            let first = interval[0] as usize;
+            for (layer, parts) in (first..).zip(&mut parts[first..interval[1].ceil() as usize]) {
+                let tokens = interval[1].min((layer + 1) as f64) - interval[0].max(layer as f64);
+                let (experts, rows) =
+                    if layer < model.moe_layers() { (model.experts, tokens) } else { (0, 0.0) };
+                parts.push(Part { positions: host..host + 1, experts, rows, tokens });
+            }
+        }
+        let numbers = Vec::from_iter((0..ends.len()).map(|layer| layer as f64));
+        Self { parts, cuts: places.iter().map(|&place| interpolate(&numbers, &ends, place)).collect() }
+    }
+
     /// Follows `speeds` as far as its [`Self::busiest_load`] stays within `load_max`, or within that of even cuts.
     pub fn within(model: &ModelDescription, speeds: &[f64], stages: usize, load_max: f64) -> Self {
         let following = |part: f64| {
@@ -122,6 +138,14 @@ impl Pipeline {
     pub fn positions(&self, layer: usize) -> Range<usize> {
         let parts = self.parts(layer);
         parts[0].positions.start..parts[parts.len() - 1].positions.end
+    }
+
+    /// The layers of the stage that begins at `position`, each with its share of their token chunks.
+    pub(super) fn shares_at(&self, position: usize) -> impl Iterator<Item = (usize, f64)> {
+        self.parts.iter().enumerate().filter_map(move |(layer, parts)| {
+            let part = parts.binary_search_by_key(&position, |part| part.positions.start).ok()?;
+            Some((layer, parts[part].tokens))
+        })
     }
 
     /// Whether a token chunk may change its host between `layer` and the one before.
@@ -214,7 +238,7 @@ fn interpolate(xs: &[f64], ys: &[f64], x: f64) -> f64 {
 }
 
 /// One token's multiply-adds in a layer's dense stage, and in its experts.
-fn costs_of(model: &ModelDescription, layer: usize) -> [f64; 2] {
+pub(super) fn costs_of(model: &ModelDescription, layer: usize) -> [f64; 2] {
     let rows = if layer < model.moe_layers() { model.top_k as u64 } else { 0 };
     [model.stages[layer].macs_per_token.max(1) as f64, (rows * model.expert_macs_per_row) as f64]
 }

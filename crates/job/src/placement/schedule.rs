@@ -17,7 +17,7 @@ use super::lanes::deal_chunks;
 use super::{Holders, LoadModel, Speeds};
 
 /// The most expert work that a host may have, over the mean.
-const LOAD_PROMISED: f64 = 1.3;
+pub(super) const LOAD_PROMISED: f64 = 1.3;
 /// A host that is expected to be within this of an even share is as level as in any other step.
 const NEARLY_LEVEL: f64 = 1.1;
 /// The most expert work that a host is given, over the mean.

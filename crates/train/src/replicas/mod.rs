@@ -1,6 +1,7 @@
 //! Keeping the replicas of the weights in step with their owners.
 //!
-//! A host has a replica of its layers' dense weights, and each replica group has one of every expert. At the start
+//! A host has a replica of its layers' dense weights, and each replica group has one of every expert, or with whole
+//! layers one on each of the layer's hosts. At the start
 //! of a pass each owner broadcasts what has changed, bucket by bucket. During the backward pass each bucket's
 //! gradients are reduced to the owners as soon as this host's last microbatch has passed it.
 //!
@@ -180,7 +181,10 @@ impl Replicas {
                 (copies, model.stages[stage].set(Some(loaded.map_err(here)?)).is_ok())
             }
             Bucket::Experts(layer) => {
-                let keep = context.placement.parallelism.memory.keep_experts_loaded;
+                let keep = match context.holders.budget(context.rank) {
+                    Some(budget) => !budget.unloaded_layers.contains(&layer),
+                    None => context.placement.parallelism.memory.keep_experts_loaded,
+                };
                 let load = move |(expert, sources): (u32, Vec<Source>)| {
                     let copies = sources.into_iter().map(Source::into_copy).collect::<Result<_, _>>()?;
                     LoadedExpert::new(engine.clone(), (layer, expert), copies, keep)

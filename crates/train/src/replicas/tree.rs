@@ -58,9 +58,7 @@ impl Routes {
             let owner = placement.owners[chunk as usize] as usize;
             let is_held = match bucket {
                 Bucket::Stage(_) => holds_stage,
-                Bucket::Experts(layer) => {
-                    context.holders.of_expert(context.group(), layer, index) == context.rank
-                }
+                Bucket::Experts(layer) => context.holders.holds_expert(context.rank, layer, index),
             };
             if !is_held && owner != context.rank {
                 continue;
@@ -68,10 +66,7 @@ impl Routes {
             if is_held { &mut held } else { &mut only_owned }.push(chunk);
             let mut members = match bucket {
                 Bucket::Stage(_) => of_stage.clone(),
-                Bucket::Experts(layer) => {
-                    let groups = 0..placement.parallelism.groups.len();
-                    groups.map(|group| context.holders.of_expert(group, layer, index)).collect()
-                }
+                Bucket::Experts(layer) => context.holders.replicas_of_expert(layer, index),
             };
             if !members.contains(&owner) {
                 members.push(owner);

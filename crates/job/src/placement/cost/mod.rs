@@ -7,6 +7,8 @@
 //! The constants describe ordinary virtual machines (`journal/decisions/step/placement.md`,
 //! `journal/decisions/step/planning-pipelines.md`).
 
+mod whole_layers;
+
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -17,7 +19,7 @@ use super::group_shape::GroupShape;
 use super::links::{Links, Traffic, slowdown};
 use super::memory::{MemoryModel, PLANNED_SHARE, Share};
 use super::saving::finer_gradient_bytes;
-use super::schedule::microbatch_counts;
+use super::schedule::{LOAD_PROMISED, microbatch_counts};
 use super::step_time::Passage;
 use super::{HostShape, LoadModel, MachineSpeeds, MemoryPlan, Parallelism, Speeds, StepWork};
 
@@ -97,7 +99,7 @@ struct GroupKind {
     size: usize,
 }
 
-/// The best candidate with each number of stages, and the best of those first.
+/// The best candidate with each number of stages and that of whole layers, and the best of those first.
 pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
     let threads = Vec::from_iter(hosts.iter().map(|host| host.threads));
     let limited_share = Speeds::new(&threads).limited_token_shares().fold(1.0, f64::max);
@@ -121,7 +123,8 @@ pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
         let most_stages = Reverse(asked.pipeline_stages.map(|_| it.pipeline_stages));
         let most_groups = Reverse(asked.expert_parallel_size.map(|_| it.groups.len()));
         let cost = costs.with_losses(it.work, it.groups.len(), it.delivery_bytes);
-        (*is_uneven, *excess_bytes, most_stages, overload.to_bits(), most_groups, cost.to_bits())
+        let is_unasked = asked.whole_layers == Some(true) && !it.has_whole_layers();
+        (*is_uneven, *excess_bytes, is_unasked, most_stages, overload.to_bits(), most_groups, cost.to_bits())
     };
     let mut best = BTreeMap::<usize, Candidate>::new();
     for grouping in groupings.map(|groups| costs.grouping(groups)) {
@@ -133,7 +136,7 @@ pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
             }
         }
     }
-    let mut ranked = Vec::from_iter(best.into_values());
+    let mut ranked = Vec::from_iter(best.into_values().chain(costs.of_whole_layers(&ranks)));
     ranked.sort_by_key(order);
     ranked
 }
@@ -238,6 +241,7 @@ impl<'a> CostModel<'a> {
                 token_bytes,
                 weight_bytes,
                 work,
+                whole_layers: None,
             },
             is_uneven: breaks_promise,
             excess_bytes,

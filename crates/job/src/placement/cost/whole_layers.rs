@@ -1,0 +1,179 @@
+//! The estimated step time of whole layers, and the microbatches in flight that make it least.
+//!
+//! The constants are from `journal/decisions/step/whole-layers.md`.
+
+use super::*;
+use crate::placement::candidates::tries_whole_layers;
+use crate::placement::pipeline::costs_of;
+use crate::placement::whole_layers::{Line, Setting};
+use crate::placement::{Budget, KeptShares, LOAD_MAX};
+
+/// The microbatches in flight that are tried, for each host. A line is a closed network of queues, which wants over two.
+const IN_FLIGHT_PER_HOST: [f64; 8] = [3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.5];
+/// A second token chunk fills the serial moments of the oldest.
+const CHUNKS_AT_ONCE: usize = 2;
+/// What an ordinary pair of machines gets of a link. A microbatch adds up the times of many pairs.
+const USUAL_PAIR_LINK_SHARE: f64 = 0.27;
+
+impl CostModel<'_> {
+    /// `ranks` are in the order of the line. Nothing if the job may not have whole layers, or they do not fit.
+    pub(super) fn of_whole_layers(&self, ranks: &[u32]) -> Option<Candidate> {
+        let MemoryModel { job, model, layout, .. } = &self.memory;
+        if !tries_whole_layers(job, model, ranks.len()) {
+            return None;
+        }
+        let hosts = Vec::from_iter(ranks.iter().map(|&rank| self.hosts[rank as usize]));
+        let speeds = Speeds::new(&Vec::from_iter(self.hosts.iter().map(|host| host.threads))).of_each(ranks);
+        let threads = hosts.iter().map(|host| host.threads.max(1) as usize).max()?;
+        let asked = job.spec.parallelism;
+        let plan = |microbatches_in_flight| MemoryPlan {
+            microbatches_in_flight,
+            recompute: asked.recompute == Some(true),
+            keep_experts_loaded: true,
+            chunks_at_once: CHUNKS_AT_ONCE,
+        };
+        let whole_layers = self.memory.whole_layers(hosts.len(), threads, plan(1));
+        let count = |each: f64| ((each * hosts.len() as f64) as usize).clamp(1, layout.microbatches);
+        let mut counts =
+            Vec::from(IN_FLIGHT_PER_HOST.map(|it| asked.microbatches_in_flight.unwrap_or(count(it))));
+        counts.dedup();
+        let (groups, kept) = (vec![ranks.to_vec()], KeptShares::new(model.moe_layers()));
+        let links = Links::new(self.hosts, &groups);
+        let with = |in_flight| {
+            let setting = Setting { model, plan: &whole_layers, in_flight, hosts: &hosts };
+            let line = setting.line(&speeds, &kept, LOAD_MAX)?;
+            let (work, sent) = self.work_of_line(setting, &line, &links);
+            let planned = |position| {
+                let Budget { spare_bytes, .. } = setting.budget(&line, position);
+                setting.planned_bytes(position) - spare_bytes
+            };
+            let memory_bytes = (0..hosts.len()).map(planned).max()?;
+            Some((in_flight, work, sent, memory_bytes, self.busiest_in_one_step(&line)))
+        };
+        // Of two that are equally fast, the leaner is taken.
+        let (in_flight, work, sent, memory_bytes, load) = (counts.into_iter().rev().filter_map(with))
+            .min_by_key(|(_, work, ..)| work.seconds(MachineSpeeds::ORDINARY).to_bits())?;
+        let [token_bytes, weight_bytes] = sent.map(|it| it.bytes as u64);
+        let parallelism = Parallelism {
+            groups,
+            pipeline_stages: hosts.len(),
+            stage_load_max: LOAD_MAX,
+            memory: plan(in_flight),
+            memory_bytes,
+            delivery_bytes: 0,
+            token_bytes,
+            weight_bytes,
+            work,
+            whole_layers: Some(whole_layers),
+        };
+        Some(Candidate {
+            parallelism,
+            is_uneven: false,
+            excess_bytes: 0,
+            overload: (load - LOAD_PROMISED).max(0.0),
+        })
+    }
+
+    /// The greatest load over the mean, if each share is rounded up to whole microbatches.
+    fn busiest_in_one_step(&self, line: &Line) -> f64 {
+        let MemoryModel { model, layout, .. } = &self.memory;
+        let of_host = |position| {
+            let layers = line.pipeline.shares_at(position).filter(|&(layer, _)| layer < model.moe_layers());
+            layers.map(|(_, share)| (share * layout.microbatches as f64).ceil()).sum::<f64>()
+        };
+        let most = (0..self.hosts.len()).map(of_host).fold(0.0, f64::max);
+        most * self.hosts.len() as f64 / (layout.microbatches * model.moe_layers()) as f64
+    }
+
+    /// Also returns the tokens and the weights that the mean host sends.
+    fn work_of_line(&self, setting: Setting, line: &Line, links: &Links) -> (StepWork, [Traffic; 2]) {
+        let MemoryModel { job, model, layout, stage_parameters, trained_stage_parameters, .. } = &self.memory;
+        let (hosts, head) = (setting.hosts.len() as f64, model.moe_layers());
+        let (tokens, microbatches) = (layout.tokens() as f64, layout.microbatches as f64);
+        let replicas = |layer: usize| line.pipeline.parts(layer).len() as f64;
+        // A layer's weights, and those of them that are trained.
+        let weights = |layer: usize| {
+            let stage = if layer == head { model.head_stage } else { layer };
+            let experts = |amount| {
+                if layer < head { model.experts as u64 * model.sum_in_expert(layer, amount) } else { 0 }
+            };
+            [
+                stage_parameters[stage] + experts(|chunk| chunk.parameters as u64),
+                trained_stage_parameters[stage] + experts(|chunk| chunk.trained_parameters() as u64),
+            ]
+            .map(|it| it as f64)
+        };
+        let (mut flop, mut other_s, mut threads, mut slowest) = (0.0, 0.0, 0.0, 0f64);
+        for (position, host) in setting.hosts.iter().enumerate() {
+            let (budget, shares) = (setting.budget(line, position), || line.pipeline.shares_at(position));
+            let wanted = |(layer, share)| {
+                setting.usually_held(layer, share) * setting.plan.layers[layer].stored as f64
+            };
+            let recomputed = match shares().map(wanted).sum::<f64>() {
+                _ if job.spec.parallelism.recompute == Some(true) => 1.0,
+                wanted_bytes => (1.0 - (budget.stored_bytes as f64 + 1.0) / wanted_bytes).max(0.0),
+            };
+            let own_threads = f64::from(host.threads.max(1));
+            let sharing_cost = if own_threads > CHUNKS_AT_ONCE as f64 {
+                SHARING_COST / (CHUNKS_AT_ONCE as f64).sqrt()
+            } else {
+                0.0
+            };
+            let dense_cost = (1.0 + sharing_cost) * (1.0 + (RECOMPUTE_COST - 1.0) * recomputed);
+            let mut plain_macs = 0.0;
+            for (layer, share) in shares() {
+                let ([dense, experts], [all, trained]) = (costs_of(model, layer), weights(layer));
+                let uses = if budget.unloaded_layers.contains(&layer) { share * microbatches } else { 0.0 };
+                plain_macs += share * tokens * (dense * (1.0 + sharing_cost) + experts);
+                flop += 2.0 * share * tokens * (dense * dense_cost + experts);
+                other_s += trained * REPLICA_S_PER_PARAMETER
+                    + 2.0 * (all - trained + uses * all) * ARRANGE_S_PER_PARAMETER
+                    + share * tokens * TOKEN_S_PER_LAYER;
+            }
+            threads += own_threads;
+            slowest = slowest.max(plain_macs / own_threads);
+        }
+        // The cuts will follow what recomputing costs each host, but not what its memory or its load forbids.
+        let mean_threads = threads / hosts;
+        let sharing_cost = if mean_threads > CHUNKS_AT_ONCE as f64 {
+            SHARING_COST / (CHUNKS_AT_ONCE as f64).sqrt()
+        } else {
+            0.0
+        };
+        let plain_macs: f64 = (0..=head)
+            .map(|layer| costs_of(model, layer))
+            .map(|[dense, experts]| tokens * (dense * (1.0 + sharing_cost) + experts))
+            .sum();
+        let pace = (slowest * threads / plain_macs).max(PIPELINE_COST);
+
+        let is_cut = |&layer: &usize| line.pipeline.is_cut_before(layer);
+        let hand_offs = (1..=head).filter(is_cut).count() as f64;
+        let hand_off_bytes = hand_offs * tokens * self.hand_off_bytes_per_token();
+        let traded = (0..=head).map(|layer| replicas(layer) * weights(layer)[1]).sum::<f64>();
+        let sent = [
+            Traffic { bytes: hand_off_bytes / hosts, messages: 2.0 * hand_offs * microbatches / hosts },
+            Traffic { bytes: traded / hosts * wire_bytes_per_parameter(&job.spec), messages: 2.0 * hosts },
+        ];
+        // A host's peers are the replicas of the layers before and after its own.
+        let peers = 2.0 * (0..=head).map(replicas).sum::<f64>() / (head + 1) as f64;
+        let on_links = links.work(&[sent], Some(peers));
+        other_s += (self.trained[0] + self.trained[1]) * UPDATE_S_PER_PARAMETER
+            + (sent[0].bytes + sent[1].bytes) * hosts / SOCKET_BYTES_PER_S;
+        let spans_machines = setting.hosts.iter().any(|host| host.machine != setting.hosts[0].machine);
+        // Smaller microbatches share the places of the largest.
+        let largest = layout.token_chunks().div_ceil(layout.chunks_in(0));
+        let passage = Passage {
+            thread_flop: flop / largest as f64 / mean_threads,
+            link_bytes: if spans_machines {
+                hand_off_bytes / largest as f64 / USUAL_PAIR_LINK_SHARE
+            } else {
+                0.0
+            },
+            depth: hosts,
+            microbatches: largest,
+            in_flight: setting.in_flight.min(largest),
+        };
+        let thread_other_s = other_s / threads + on_links.thread_other_s;
+        (StepWork { thread_flop: flop * pace / threads, thread_other_s, passage, ..on_links }, sent)
+    }
+}

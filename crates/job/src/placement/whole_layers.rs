@@ -1,0 +1,270 @@
+//! A pipeline whose hosts hold whole layers, with all of their experts. Pure.
+//!
+//! Each host has one interval of the [line](super::pipeline), and is a *replica* of every layer that this touches. A microbatch
+//! passes a layer on one of its replicas, so no rows travel and nothing spills.
+//!
+//! Invariants:
+//! - The slowest host is as early as it can be while every host keeps to its memory and to the limit on its load.
+//! - A host has room for its part of the microbatches in flight, in each of its layers, even if it must recompute them all.
+//!   Its other memory goes to whatever saves the most time; see [`Budget`].
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use trimtab_model::ModelDescription;
+
+use super::holders::DENSE_HOLDERS_MIN;
+use super::memory::PLANNED_SHARE;
+use super::pipeline::{SLIVER, costs_of};
+use super::{HostShape, KeptShares, Pipeline};
+
+/// A replica has room for this much more than its share of the microbatches in flight, so that dealing has a choice.
+const ROOM_OVER_SHARE: f64 = 1.1;
+/// What the last layer usually holds of the microbatches in flight. The first holds them all.
+const HELD_AT_THE_END: f64 = 0.2;
+/// The halvings that find the slowest host's time, between that of perfect cuts and this many times as much.
+const BISECTIONS: usize = 24;
+const TIME_OVER_PERFECT_MAX: f64 = 1e4;
+const ROUNDING: f64 = 1e-9;
+
+/// What whole layers need of a host's memory. Hosts cut the line by this, and by their speeds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WholeLayers {
+    /// What any host needs, and what each of its threads adds.
+    pub(super) host_bytes: u64,
+    pub(super) thread_bytes: u64,
+    /// The head is the last.
+    pub(super) layers: Vec<LayerBytes>,
+}
+
+/// What one layer needs of a replica's memory.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct LayerBytes {
+    /// Its weights and sums, and what it adds to keep its experts arranged for the kernels.
+    pub replica: u64,
+    pub loaded: u64,
+    /// What a host needs that only checks the layer's token chunks.
+    pub checker: u64,
+    /// A host needs the greatest of its layers'.
+    pub scratch: u64,
+    /// One microbatch between its two passes, and what it adds not to recompute its activations.
+    pub microbatch: u64,
+    pub stored: u64,
+}
+
+/// One of the hosts that compute a layer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Replica {
+    /// The host.
+    pub rank: usize,
+    /// Its part of the layer's microbatches.
+    pub share: f64,
+    /// The most of them that it may hold at once, from their arrival to the end of their backward pass.
+    pub room: usize,
+}
+
+/// What a host does with the memory that it could do without.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Budget {
+    /// The layers whose experts it arranges for each use.
+    pub unloaded_layers: Vec<usize>,
+    /// For activations that it would otherwise recompute.
+    pub stored_bytes: u64,
+    /// For postponed gradients, and for the experts' gate and up values.
+    pub spare_bytes: u64,
+}
+
+/// All that decides the cuts, apart from the hosts' speeds and loads.
+#[derive(Clone, Copy)]
+pub(super) struct Setting<'a> {
+    pub model: &'a ModelDescription,
+    pub plan: &'a WholeLayers,
+    pub in_flight: usize,
+    /// By position.
+    pub hosts: &'a [HostShape],
+}
+
+/// The hosts of every layer.
+pub(super) struct Line {
+    pub pipeline: Pipeline,
+    /// By layer, the positions that hold its dense weights only to check its replicas.
+    pub checkers: Vec<Vec<usize>>,
+    /// By position, the memory that a host cannot do without.
+    pub least_bytes: Vec<u64>,
+}
+
+/// The most microbatches that a replica with this share may hold.
+pub(super) fn room(in_flight: usize, share: f64) -> usize {
+    in_flight.min((in_flight as f64 * share * ROOM_OVER_SHARE).ceil() as usize + 1)
+}
+
+impl Setting<'_> {
+    /// The fastest line on which no host has more than `load_max` times the mean rows, if the hosts have the memory for one.
+    pub fn line(self, speeds: &[f64], kept: &KeptShares, load_max: f64) -> Option<Line> {
+        let layers = self.model.stages.len();
+        let rows = Vec::from_iter((0..layers).map(|layer| kept.of_layer(layer)));
+        let walk = Walk {
+            setting: self,
+            speeds,
+            costs: (0..layers).map(|layer| costs_of(self.model, layer).iter().sum()).collect(),
+            rows_max: load_max * rows.iter().sum::<f64>() / speeds.len() as f64,
+            rows,
+        };
+        let mut cuts = vec![0.0];
+        walk.level(0..speeds.len(), 0..layers, &mut cuts)?;
+        let line = self.with_checkers(Pipeline::of_whole_layers(self.model, &cuts));
+        (0..speeds.len()).all(|it| line.least_bytes[it] <= self.planned_bytes(it)).then_some(line)
+    }
+
+    /// Gives each run of layers with too few replicas the hosts that have the most memory left.
+    fn with_checkers(self, pipeline: Pipeline) -> Line {
+        let (positions, layers) = (0..self.hosts.len(), &self.plan.layers);
+        let mut least_bytes = Vec::from_iter(positions.clone().map(|it| self.host_bytes(it)));
+        let mut scratch_bytes = vec![0; self.hosts.len()];
+        for (layer, bytes) in layers.iter().enumerate() {
+            for part in pipeline.parts(layer) {
+                let at = part.positions.start;
+                least_bytes[at] +=
+                    bytes.replica + room(self.in_flight, part.tokens) as u64 * bytes.microbatch;
+                least_bytes[at] += bytes.scratch.saturating_sub(scratch_bytes[at]);
+                scratch_bytes[at] = scratch_bytes[at].max(bytes.scratch);
+            }
+        }
+        let mut checkers: Vec<Vec<usize>> = Vec::new();
+        for (layer, bytes) in layers.iter().enumerate() {
+            let replicas = pipeline.positions(layer);
+            let chosen = match checkers.last() {
+                Some(before) if !pipeline.is_cut_before(layer) => before.clone(),
+                _ if replicas.len() >= DENSE_HOLDERS_MIN => Vec::new(),
+                _ => {
+                    let mut others = Vec::from_iter(positions.clone().filter(|it| !replicas.contains(it)));
+                    others
+                        .sort_by_key(|&it| i128::from(least_bytes[it]) - i128::from(self.planned_bytes(it)));
+                    others.into_iter().take(DENSE_HOLDERS_MIN - replicas.len()).collect()
+                }
+            };
+            for &at in &chosen {
+                least_bytes[at] += bytes.checker + bytes.scratch.saturating_sub(scratch_bytes[at]);
+                scratch_bytes[at] = scratch_bytes[at].max(bytes.scratch);
+            }
+            checkers.push(chosen);
+        }
+        Line { pipeline, checkers, least_bytes }
+    }
+
+    /// Spends what the host at `position` has left, first on what saves the most time for each byte.
+    pub fn budget(self, line: &Line, position: usize) -> Budget {
+        let mut left = self.planned_bytes(position).saturating_sub(line.least_bytes[position]);
+        let mut shares = Vec::from_iter(line.pipeline.shares_at(position));
+        shares.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let (mut budget, mut usual_bytes, mut most_bytes) = (Budget::default(), 0, 0);
+        for &(layer, share) in &shares {
+            let stored = self.plan.layers[layer].stored;
+            usual_bytes += (self.usually_held(layer, share) * stored as f64) as u64;
+            most_bytes += room(self.in_flight, share) as u64 * stored;
+        }
+        for (place, &(layer, _)) in shares.iter().enumerate() {
+            let reserved = if place == 0 { 0 } else { usual_bytes };
+            match left.checked_sub(self.plan.layers[layer].loaded) {
+                Some(rest) if rest >= reserved || rest == left => left = rest,
+                _ => budget.unloaded_layers.push(layer),
+            }
+        }
+        // A host with memory to spare never recomputes, and one without does so only in a queue that is longer than usual.
+        budget.stored_bytes = left.min(usual_bytes.max(most_bytes.min(left / 2)));
+        Budget { spare_bytes: left - budget.stored_bytes, ..budget }
+    }
+
+    /// The microbatches that a replica holds in the middle of a step.
+    pub fn usually_held(self, layer: usize, share: f64) -> f64 {
+        let height = layer as f64 / self.model.moe_layers() as f64;
+        room(self.in_flight, share) as f64 * (1.0 - (1.0 - HELD_AT_THE_END) * height)
+    }
+
+    pub fn planned_bytes(self, position: usize) -> u64 {
+        (self.hosts[position].memory_bytes as f64 * PLANNED_SHARE) as u64
+    }
+
+    fn host_bytes(self, position: usize) -> u64 {
+        self.plan.host_bytes + u64::from(self.hosts[position].threads.max(1)) * self.plan.thread_bytes
+    }
+}
+
+/// Goes along the line, and gives each host all that it can take. A place on the line is a layer plus a part of it.
+struct Walk<'a> {
+    setting: Setting<'a>,
+    speeds: &'a [f64],
+    /// By layer.
+    costs: Vec<f64>,
+    rows: Vec<f64>,
+    rows_max: f64,
+}
+
+impl Walk<'_> {
+    /// Appends the end of each of these hosts' intervals.
+    fn level(&self, hosts: Range<usize>, layers: Range<usize>, cuts: &mut Vec<f64>) -> Option<()> {
+        let perfect =
+            self.costs[layers.clone()].iter().sum::<f64>() / self.speeds[hosts.clone()].iter().sum::<f64>();
+        let within = |time: f64| {
+            let ends = hosts.clone().scan(layers.start as f64, |place, host| {
+                *place = self.reach(host, *place, layers.end, time);
+                Some(*place)
+            });
+            Some(Vec::from_iter(ends)).filter(|ends| ends.last() == Some(&(layers.end as f64)))
+        };
+        let (mut short, mut ample) = (perfect, perfect * TIME_OVER_PERFECT_MAX);
+        let mut ends = within(ample)?;
+        for _ in 0..BISECTIONS {
+            let time = (short * ample).sqrt();
+            match within(time) {
+                Some(found) => (ends, ample) = (found, time),
+                None => short = time,
+            }
+        }
+        // No work crosses a cut between two layers, so the hosts on either side are levelled by themselves.
+        let is_between =
+            |end: f64| end.fract() == 0.0 && (layers.start + 1..layers.end).contains(&(end as usize));
+        if let Some(last) = ends.iter().position(|&end| is_between(end)) {
+            let (host, layer) = (hosts.start + last + 1, ends[last] as usize);
+            self.level(hosts.start..host, layers.start..layer, cuts)?;
+            return self.level(host..hosts.end, layer..layers.end, cuts);
+        }
+        // Hosts that are left over share the last interval.
+        let last = ends.partition_point(|&end| end < layers.end as f64);
+        let (start, sharers) =
+            (last.checked_sub(1).map_or(layers.start as f64, |it| ends[it]), ends.len() - last);
+        for (before_the_end, end) in ends[last..].iter_mut().rev().enumerate() {
+            *end -= (*end - start) * before_the_end as f64 / sharers as f64;
+        }
+        let has_parts = ends[0] > layers.start as f64 && ends.is_sorted_by(|a, b| a < b);
+        has_parts.then(|| cuts.extend(ends))
+    }
+
+    /// How far `host` gets from `start` in `time`, but not beyond the layer before `end`.
+    fn reach(&self, host: usize, start: f64, end: usize, time: f64) -> f64 {
+        let (Setting { plan, in_flight, .. }, work) = (self.setting, time * self.speeds[host]);
+        let mut bytes = self.setting.planned_bytes(host) as f64 - self.setting.host_bytes(host) as f64;
+        let (mut place, mut work_left, mut rows_left, mut scratch) = (start, work, self.rows_max, 0);
+        for layer in start as usize..end {
+            let (needs, cost, rest) = (plan.layers[layer], self.costs[layer], (layer + 1) as f64 - place);
+            bytes -= (needs.replica + needs.scratch.saturating_sub(scratch)) as f64;
+            scratch = scratch.max(needs.scratch);
+            let by_memory = match (bytes / needs.microbatch as f64).floor() {
+                held if held >= in_flight as f64 => 1.0,
+                held => (held - 1.0) / (in_flight as f64 * ROOM_OVER_SHARE) - ROUNDING,
+            };
+            let by_rows = if self.rows[layer] > 0.0 { rows_left / self.rows[layer] + ROUNDING } else { 1.0 };
+            let (by_work, sliver) = (work_left / cost, SLIVER * work / cost);
+            // A sliver of a layer would cost a host all of its weights.
+            let overtime = if layer + 1 < end { sliver } else { ROUNDING };
+            if by_memory.min(by_rows).min(by_work + overtime) < rest {
+                let part = by_memory.min(by_rows).min(by_work).max(0.0);
+                return if place > start && part < sliver { place } else { place + part };
+            }
+            (place, work_left) = ((layer + 1) as f64, work_left - rest * cost);
+            rows_left -= rest * self.rows[layer];
+            bytes -= (room(in_flight, rest) as u64 * needs.microbatch) as f64;
+        }
+        place
+    }
+}
