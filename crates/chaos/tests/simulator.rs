@@ -94,6 +94,31 @@ fn pipelines_pass() {
     assert!((0..24u64).into_par_iter().filter(|&seed| run(seed)).count() >= 18);
 }
 
+fn on_whole_layers(seed: u64) -> Scenario {
+    let scenario = match seed % 4 {
+        0 => Scenario::of(seed),
+        1 => with_gradient_log(seed),
+        2 => Scenario::of(seed).and_spot_hosts(seed),
+        _ => Scenario::with_faulty_hardware(seed),
+    };
+    scenario.on_whole_layers(seed)
+}
+
+#[test]
+fn pipelines_of_whole_layers_pass() {
+    assert_all_pass(0..16u64, on_whole_layers);
+}
+
+#[test]
+fn sums_that_leave_a_replica_too_early_get_their_step_refused() {
+    let scenario = Scenario { faults: Vec::new(), ..on_whole_layers(0) };
+    let broken = || SIMULATOR.run_scenario(0, &scenario, &Targets::new()).violations;
+    assert_eq!(broken(), []);
+    plant(Some(Bug::SumsLeaveBeforeTheLastVisit));
+    let promises = Vec::from_iter(broken().iter().map(|violation| violation.promise));
+    assert!(promises.contains(&Promise::Finishes) && !promises.contains(&Promise::SameAsCleanRun), "{promises:?}");
+}
+
 #[test]
 fn jobs_with_frozen_weights_pass() {
     assert_all_pass(0..24u64, |seed| {

@@ -55,7 +55,7 @@ impl fmt::Display for Violation {
 /// What the job file and a clean run say must happen.
 #[derive(Clone, Debug)]
 pub struct Expected {
-    /// Whether the job asks for pipeline stages.
+    /// Whether the job asks for pipeline stages or whole layers.
     pub may_be_pipelined: bool,
     /// The fewest hosts that one of several replica groups may have.
     pub group_size_min: usize,
@@ -81,7 +81,7 @@ impl Expected {
     /// What follows from the job file alone.
     pub fn of(spec: &JobSpec) -> Self {
         Self {
-            may_be_pipelined: spec.parallelism.pipeline_stages > Some(1),
+            may_be_pipelined: spec.parallelism.pipeline_stages > Some(1) || spec.parallelism.whole_layers == Some(true),
             group_size_min: spec.parallelism.expert_parallel_size.unwrap_or(1),
             last_step: spec.steps,
             top_k: spec.model.top_k as u64,

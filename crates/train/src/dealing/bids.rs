@@ -45,7 +45,7 @@ pub(crate) struct Standing {
     /// Its rows above the load limit in earlier steps, less those that it has been spared since.
     pub(super) excess_rows: f64,
     /// With all of its threads at work.
-    pub(super) seconds_per_mac: Option<f64>,
+    pub seconds_per_mac: Option<f64>,
     /// By rank.
     pub(super) links: BTreeMap<usize, Link>,
 }

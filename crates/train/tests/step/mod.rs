@@ -5,6 +5,7 @@ mod bounds;
 mod causality;
 mod corruption;
 mod cross_check;
+mod dealing;
 mod flipped_weight;
 mod frozen;
 mod golden;
