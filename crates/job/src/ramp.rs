@@ -87,7 +87,15 @@ impl Job {
         self.with_batches_from(self.spec.fewest_tokens_after(saved_step))
     }
 
-    /// The same for the job's largest steps.
+    /// This job as hosts of `protocol` can be planned for.
+    pub fn for_hosts_of(mut self, protocol: u32) -> Self {
+        if protocol < crate::placement::WHOLE_LAYERS_PROTOCOL {
+            self.spec.parallelism.whole_layers = Some(false);
+        }
+        self
+    }
+
+    /// [`Self::to_plan_after`] for the job's largest steps.
     pub fn to_plan_at_its_largest(&self) -> Self {
         self.with_batches_from(self.spec.tokens_per_step.largest())
     }

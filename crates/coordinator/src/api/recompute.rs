@@ -175,7 +175,7 @@ async fn in_a_team(saved: &SavedStep, whole: &Request) -> Option<Answer> {
         by_protocol.entry(*protocol).or_default().push((info.clone(), gone.clone()));
     }
     by_protocol.retain(|&protocol, _| protocol >= WHOLE_BOUNDS_PROTOCOL || !has_side_work(&job));
-    let mut hosts = by_protocol.into_values().max_by_key(Vec::len)?;
+    let (protocol, mut hosts) = by_protocol.into_iter().max_by_key(|(_, hosts)| hosts.len())?;
     hosts.truncate(wanted);
     // A host that always errs in the same way should not get the same work again.
     hosts.reverse();
@@ -183,7 +183,7 @@ async fn in_a_team(saved: &SavedStep, whole: &Request) -> Option<Answer> {
     let plan = async move {
         let need = footprint(&job, shapes.len()).memory;
         let fits = shapes.iter().all(|host| host.memory_bytes >= need.bytes(host.threads as usize));
-        fits.then(|| (need, Arc::new(Placement::fresh(&job, shapes))))
+        fits.then(|| (need, Arc::new(Placement::fresh(&Job::clone(&job).for_hosts_of(protocol), shapes))))
     };
     let (need, placement) = term.config.platform.compute(plan).await.ok()??;
 

@@ -42,7 +42,7 @@ impl PlannedCopies {
 
 /// The assignments by rank.
 pub(crate) fn assignments(
-    Plan { id: generation, hosts, full_hosts, trainers, prepared, .. }: &Plan,
+    Plan { id: generation, hosts, full_hosts, trainers, protocol, prepared, .. }: &Plan,
     restored: &Restored,
     planned_copies: &PlannedCopies,
     term: u128,
@@ -66,7 +66,12 @@ pub(crate) fn assignments(
         Some(role) => (role.mesh_id, role.placement.clone()),
         None => (
             mesh_id(term, format_args!("{} {}", generation.job, generation.number)),
-            placement(&job.to_plan_after(record.saved_step()), &generation.job, &trainers, &sources),
+            placement(
+                &job.to_plan_after(record.saved_step()).for_hosts_of(*protocol),
+                &generation.job,
+                &trainers,
+                &sources,
+            ),
         ),
     };
     // A successor's leavers stay until it has read, and training no longer needs their links.

@@ -9,7 +9,7 @@ use trimtab_job::{DataRoots, Job, SelfTest};
 use trimtab_protocol::{GenerationId, HostInfo, LastRank, Move, Preparation, Role, Trade};
 
 use crate::state::jobs::assign::{host_shapes, mesh_id, placement};
-use crate::state::jobs::relays::{Moves, through_relays};
+use crate::state::jobs::relays::{Moves, RELAYS_SINCE_PROTOCOL, through_relays};
 
 /// A successor's hosts, each with what it did last.
 pub(crate) struct Draft {
@@ -25,7 +25,8 @@ pub(crate) struct Draft {
     /// Of both kinds of host.
     pub sessions: BTreeMap<HostId, u64>,
     pub ranks_on_probation: Vec<usize>,
-    pub may_relay: bool,
+    /// That of all its hosts.
+    pub protocol: u32,
 }
 
 impl Draft {
@@ -50,7 +51,12 @@ impl Draft {
             job: job.clone(),
             data_roots: data_roots.clone(),
             members: trainers.iter().map(|(info, _)| info.peer.clone()).collect(),
-            placement: placement(&job.to_plan_after(self.saved_step), &predecessor.job, &trainers, &[]),
+            placement: placement(
+                &job.to_plan_after(self.saved_step).for_hosts_of(self.protocol),
+                &predecessor.job,
+                &trainers,
+                &[],
+            ),
             rank: 0,
             logs_gradients: plan(job, trainers.len()).has_log(),
             confirm_step: None,
@@ -77,8 +83,10 @@ impl Draft {
         }
         moves.retain(|(from, to), _| from != to);
         let shapes = host_shapes(self.parties().map(|(info, _)| info));
-        let mut relays =
-            Vec::from_iter((0..trainers.len()).filter(|&it| self.may_relay && parties[it].1.is_some()));
+        let mut relays = Vec::from_iter(
+            (0..trainers.len())
+                .filter(|&it| self.protocol >= RELAYS_SINCE_PROTOCOL && parties[it].1.is_some()),
+        );
         // The last step's copies are about to fill the stable hosts' links.
         relays.sort_by_key(|&rank| !shapes[rank].is_spot);
         let machines = Vec::from_iter(shapes.iter().map(|shape| shape.machine));

@@ -89,6 +89,8 @@ pub(crate) struct Plan {
     pub full_hosts: Vec<(HostId, u64)>,
     /// By rank.
     pub trainers: Vec<(HostInfo, Option<LastRank>)>,
+    /// That of all trainers.
+    pub protocol: u32,
     pub confirm_step: Option<u64>,
     /// Rank 0's role, if it is a successor that trains already.
     pub prepared: Option<Role>,
@@ -154,6 +156,7 @@ impl Plan {
         let hosts = hosts.iter().filter_map(|host| with_session(&host.peer.id)).collect();
         let full_hosts = full_holders(state, &id.job, now).filter_map(with_session).collect();
         Ok(Self {
+            protocol: members.first().and_then(|id| state.session(id)).map_or(0, |it| it.protocol),
             id,
             grant,
             hosts,
@@ -229,6 +232,7 @@ impl State {
             hosts,
             full_hosts,
             trainers,
+            protocol: _,
             confirm_step,
             prepared,
             mut assignments,

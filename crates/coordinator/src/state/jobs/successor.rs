@@ -22,7 +22,6 @@ use crate::state::health::links;
 use crate::state::jobs::blame::Verdict;
 use crate::state::jobs::draft::Draft;
 use crate::state::jobs::generation::{in_role_order, trainers};
-use crate::state::jobs::relays::RELAYS_SINCE_PROTOCOL;
 use crate::state::{JobEntry, Order, State, Task};
 
 /// A spare that passes its probes this soon saves the job a second change.
@@ -179,7 +178,7 @@ impl State {
             members: trainers(self, job, &members),
             leavers: trainers(self, job, &leavers),
             ranks_on_probation: self.ranks_on_probation(job, &members),
-            may_relay: self.session(members.first()?)?.protocol >= RELAYS_SINCE_PROTOCOL,
+            protocol: self.session(members.first()?)?.protocol,
         };
         let wind_down = &mut self.job(job).live.wind_down;
         (wind_down.is_drafting, wind_down.drafts) = (true, wind_down.drafts + 1);
