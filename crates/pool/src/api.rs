@@ -325,6 +325,9 @@ pub struct ParallelPlan {
     /// The runs of layers into which each group is cut. With 1, all of its hosts compute all layers.
     #[serde(default)]
     pub pipeline_stages: usize,
+    /// Whether each host holds all experts of its layers. There is then one group, with a stage for each host.
+    #[serde(default)]
+    pub whole_layers: bool,
     /// Microbatches that a group works on at once.
     pub microbatches_in_flight: usize,
     /// Whether activations are recomputed in the backward pass.

@@ -323,9 +323,10 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
         .records_bytes(wanted.hosts, sources, SEAL_BYTES)
         .saturating_mul(copies(wanted.hosts))
         .saturating_add(job.spec.forced_drops_disk_bytes(wanted.hosts));
-    candidates.sort_by_key(|it| it.parallelism.pipeline_stages.ilog2());
+    let kind = |it: &Candidate| (it.parallelism.has_whole_layers(), it.parallelism.pipeline_stages.ilog2());
+    candidates.sort_by_key(kind);
     // The best from each doubling shows the trend.
-    candidates.dedup_by_key(|it| it.parallelism.pipeline_stages.ilog2());
+    candidates.dedup_by_key(|it| kind(it));
     let alternative = |Candidate { parallelism, is_uneven, excess_bytes, .. }| {
         let memory_bytes = resident_bytes(job, wanted.hosts, parallelism.memory_bytes, limit_bytes);
         Alternative {
@@ -348,7 +349,8 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
 }
 
 fn plan(job: &Job, parallelism: Parallelism, memory_bytes: u64) -> ParallelPlan {
-    let Parallelism { groups, pipeline_stages, memory, token_bytes, weight_bytes, .. } = parallelism;
+    let Parallelism { groups, pipeline_stages, memory, token_bytes, weight_bytes, whole_layers, .. } =
+        parallelism;
     let layout = job.batch_layout();
     ParallelPlan {
         microbatches: layout.microbatches,
@@ -356,6 +358,7 @@ fn plan(job: &Job, parallelism: Parallelism, memory_bytes: u64) -> ParallelPlan 
         expert_parallel_groups: groups.len(),
         expert_parallel_size: groups.iter().map(Vec::len).max().unwrap_or(0),
         pipeline_stages,
+        whole_layers: whole_layers.is_some(),
         microbatches_in_flight: memory.microbatches_in_flight.min(layout.microbatches.div_ceil(groups.len())),
         recompute: memory.recompute,
         forced_spill: !job.spec.balance.spill

@@ -420,6 +420,7 @@ fn describe_plan(plan: &ParallelPlan) -> String {
     let ParallelPlan { expert_parallel_groups: groups, expert_parallel_size: size, .. } = plan;
     let stages = match plan.pipeline_stages {
         0 | 1 => String::new(),
+        _ if plan.whole_layers => " that hold whole layers".to_owned(),
         stages => format!(" and {stages} pipeline stages"),
     };
     format!(
