@@ -3,9 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
 use trimtab_job::Job;
-use trimtab_job::placement::{Chunks, Holders, Placement};
+use trimtab_job::placement::{Chunks, Holders, PLANNED_ONE_IN_MIN, Placement, Replica};
 use trimtab_model::{Allowance, Engine, ModelDescription};
 use trimtab_numerics::wire::RowFormat;
 
@@ -13,6 +12,7 @@ use crate::Checks;
 use crate::exec::{ComputePool, Task};
 use crate::lots::Keeper;
 use crate::serving::Serving;
+use crate::spare::Spare;
 
 /// The multiply-adds of a brief task, times the threads that could have shared it. One thread takes about 2 ms for them.
 const BRIEF_MACS_MAX: usize = 1 << 28;
@@ -30,9 +30,8 @@ pub(crate) struct Context {
     pub checks: Checks,
     pub pool: Arc<ComputePool>,
     pub serving: Serving,
-    /// What is left of [`Placement::spare_bytes`].
-    pub spare_kib: Arc<Semaphore>,
-    /// The part of that for the gradients of weights that wait for an idle thread.
+    pub spare: Arc<Spare>,
+    /// For the gradients of weights that wait for an idle thread.
     pub postponable: Arc<Allowance>,
     pub keeper: Option<Keeper>,
 }
@@ -101,6 +100,11 @@ impl Context {
     /// Whether a microbatch passes each layer on one host, which has all of its experts.
     pub fn has_whole_layers(&self) -> bool {
         self.placement.parallelism.has_whole_layers()
+    }
+
+    /// The replicas of a whole layer in `step`. One whose every unit is checked has room for fewer microbatches.
+    pub fn replicas(&self, layer: usize, step: u64) -> Vec<Replica> {
+        self.holders.replicas(layer, |rank| self.checks_one_in(rank, step) < PLANNED_ONE_IN_MIN)
     }
 
     /// The hosts that this one may trade tokens or hidden states with.

@@ -42,6 +42,7 @@ mod report;
 mod routing;
 mod sampling;
 mod serving;
+mod spare;
 mod state;
 mod step;
 // These tests damage private state and messages, so they are compiled as part of the crate.

@@ -67,17 +67,21 @@ impl Trainer {
         let sampling = |span| Sampling::new(context, span, training.map(|_| (step, peers.pass())));
         let (samplings, samples) = context.holders.spans.iter().map(sampling).unzip();
         let schedule = schedule(context, &layout, &self.speeds, step, &carried.done);
+        context.spare.set_frugal(context.has_whole_layers() && training.is_some() && self.checks_many(step));
         let in_flight = self.in_flight(training.map(|_| step));
         let lanes = |group: usize| {
             let counts = [schedule.microbatches_of[group].len(), in_flight];
             lane_count(&context.job, &layout, &context.placement, group, counts)
         };
         let turns = schedule.microbatches_of[context.group()].len();
-        let dealing = context.has_whole_layers().then(|| Dealing::new(context, &layout, in_flight, self.standing.clone()));
+        let dealing = context
+            .has_whole_layers()
+            .then(|| Dealing::new(context, (step, &layout), in_flight, self.standing.clone()));
         if training.is_some() {
             let layers =
                 (0..context.model().moe_layers()).filter_map(|it| context.holders.ep_rank(context.rank, it));
-            let visits = dealing.as_ref().map_or(turns * layers.count(), |it| it.planned_visits(context, turns));
+            let visits =
+                dealing.as_ref().map_or(turns * layers.count(), |it| it.planned_visits(context, turns));
             context.pool.progress.begin(step, visits, parallelism.pipeline_stages > 1);
         }
         let token_holders = match dealing {
@@ -115,7 +119,8 @@ impl Trainer {
             samplings,
         };
         batch.dealing.iter().try_for_each(|dealing| dealing.open(&batch))?;
-        let listening = OptionFuture::from(batch.dealing.as_ref().map(|dealing| dealing.listen(&batch).boxed()));
+        let listening =
+            OptionFuture::from(batch.dealing.as_ref().map(|dealing| dealing.listen(&batch).boxed()));
         let gradients = tokio::select! {
             biased;
             Some(Err(error)) = listening => return Err(error),

@@ -57,6 +57,7 @@ pub struct Holders {
     /// With whole layers, by rank. Otherwise it is empty.
     budgets: Vec<Budget>,
     in_flight: usize,
+    checked_room_share: f64,
 }
 
 struct Group {
@@ -122,7 +123,20 @@ impl Holders {
         };
         let (experts, head_stage) = (model.experts, model.head_stage);
         let in_flight = placement.parallelism.memory.microbatches_in_flight;
-        Some(Self { coordinates, spans, kept, groups, experts, head_stage, budgets, in_flight })
+        let layers = placement.parallelism.whole_layers.iter().flat_map(|it| &it.layers);
+        let checked_room_share =
+            layers.map(|it| it.microbatch as f64 / it.checked as f64).fold(1.0, f64::min);
+        Some(Self {
+            coordinates,
+            spans,
+            kept,
+            groups,
+            experts,
+            head_stage,
+            budgets,
+            in_flight,
+            checked_room_share,
+        })
     }
 
     /// Takes in the share of its assignments that each layer has kept in a step under these cuts.
@@ -173,13 +187,14 @@ impl Holders {
         !self.budgets.is_empty()
     }
 
-    /// With whole layers, the hosts of which any can compute a microbatch of `layer`, by `ep_rank`.
-    pub fn replicas(&self, layer: usize) -> Vec<Replica> {
+    /// With whole layers, the hosts of which any can compute a microbatch of `layer`, by `ep_rank`. A rank that
+    /// `is_doubted` also holds a recording of each of its token chunks.
+    pub fn replicas(&self, layer: usize, is_doubted: impl Fn(usize) -> bool) -> Vec<Replica> {
         let Group { ranks, pipeline, .. } = &self.groups[0];
-        let replicas = pipeline.parts(layer).iter().map(|part| Replica {
-            rank: ranks[part.positions.start] as usize,
-            share: part.tokens,
-            room: room(self.in_flight, part.tokens),
+        let replicas = pipeline.parts(layer).iter().map(|part| {
+            let (rank, room) = (ranks[part.positions.start] as usize, room(self.in_flight, part.tokens));
+            let checked_room = || ((room as f64 * self.checked_room_share) as usize).max(1);
+            Replica { rank, share: part.tokens, room: if is_doubted(rank) { checked_room() } else { room } }
         });
         replicas.collect()
     }

@@ -315,6 +315,8 @@ impl<'a> MemoryModel<'a> {
             let at_once = threads.min(plan.chunks_at_once) as u64;
             // A second arrangement of the dense weights checks the first.
             let second_bytes = stages.iter().map(|&it| model.stages[it].weights_bytes).max().unwrap_or(0);
+            let chunk_bytes = least_bytes.max(F32_BYTES * hidden) + rows_bytes;
+            let routing_bytes = (layout.balance_groups * model.experts) as u64 * STATISTICS_BYTES_PER_EXPERT;
             LayerBytes {
                 replica: weights_bytes
                     + sums_bytes
@@ -326,9 +328,9 @@ impl<'a> MemoryModel<'a> {
                 scratch: at_once
                     * (self.scratch_bytes(layer, asked != Some(false)) + F32_BYTES * chunk_tokens * hidden)
                     + second_bytes,
-                microbatch: tokens
-                    * (least_bytes.max(F32_BYTES * hidden) + rows_bytes + sample_bytes / one_in)
-                    + (layout.balance_groups * model.experts) as u64 * STATISTICS_BYTES_PER_EXPERT,
+                microbatch: tokens * (chunk_bytes + sample_bytes / one_in) + routing_bytes,
+                checked: tokens * (chunk_bytes + sample_bytes) + routing_bytes,
+                kept: experts.min(1) * tokens * (model.top_k * 8 * self.job.spec.model.expert_width) as u64,
                 stored: tokens * stored_bytes.saturating_sub(least_bytes),
             }
         };
@@ -336,13 +338,15 @@ impl<'a> MemoryModel<'a> {
         // The update has the memory of the sums, of which a host has at least those of the smallest layer.
         let sums_bytes = (0..=head).map(|layer| layers[layer].replica / 2).min().unwrap_or(0);
         let waiting_bytes = owner.save_bytes + 2 * unsettled_bytes_max(model) as u64;
+        // The owned gradients arrive while the line drains, and so take over the memory of its activations.
         let pass_bytes = WHOLE_MICROBATCHES_AT_WORK * tokens * self.working_bytes_per_token()
-            + waiting_bytes.max(owner.weights * SUM_BYTES);
+            + waiting_bytes.max(owner.weights * SUM_BYTES / 2);
         WholeLayers {
             host_bytes: owner.lasting_bytes
                 + owner.copy_bytes
                 + pass_bytes.max(owner.update_bytes.saturating_sub(sums_bytes)),
             thread_bytes: self.thread_scratch_bytes() + model.expert_weights_bytes,
+            postponed_bytes: super::postponed_bytes_wanted(self.job),
             layers,
         }
     }

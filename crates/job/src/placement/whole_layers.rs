@@ -33,6 +33,8 @@ pub struct WholeLayers {
     /// What any host needs, and what each of its threads adds.
     pub(super) host_bytes: u64,
     pub(super) thread_bytes: u64,
+    /// What it can use for postponed gradients.
+    pub(super) postponed_bytes: u64,
     /// The head is the last.
     pub(super) layers: Vec<LayerBytes>,
 }
@@ -50,6 +52,18 @@ pub(super) struct LayerBytes {
     /// One microbatch between its two passes, and what it adds not to recompute its activations.
     pub microbatch: u64,
     pub stored: u64,
+    /// What its experts' gate and up values add.
+    pub kept: u64,
+    /// One microbatch on a host whose every unit is checked.
+    pub checked: u64,
+}
+
+impl WholeLayers {
+    /// What one of a microbatch's `chunks` needs in these layers, and what it adds not to recompute its activations.
+    pub fn chunk_bytes(&self, layers: &Range<usize>, chunks: usize) -> [u64; 2] {
+        let sum = |bytes: fn(&LayerBytes) -> u64| self.layers[layers.clone()].iter().map(bytes).sum::<u64>();
+        [sum(|it| it.microbatch), sum(|it| it.stored)].map(|bytes| bytes / chunks as u64)
+    }
 }
 
 /// One of the hosts that compute a layer.
@@ -68,10 +82,12 @@ pub struct Replica {
 pub struct Budget {
     /// The layers whose experts it arranges for each use.
     pub unloaded_layers: Vec<usize>,
-    /// For activations that it would otherwise recompute.
+    /// For the gradients of weights that wait for an idle thread.
+    pub postponed_bytes: u64,
+    /// For all its microbatches' activations. What those do not need at some moment keeps the experts' gate and up values.
+    pub activation_bytes: u64,
+    /// The part of that for activations that it would otherwise recompute.
     pub stored_bytes: u64,
-    /// For postponed gradients, and for the experts' gate and up values.
-    pub spare_bytes: u64,
 }
 
 /// All that decides the cuts, apart from the hosts' speeds and loads.
@@ -103,15 +119,14 @@ impl Setting<'_> {
     pub fn line(self, speeds: &[f64], kept: &KeptShares, load_max: f64) -> Option<Line> {
         let layers = self.model.stages.len();
         let rows = Vec::from_iter((0..layers).map(|layer| kept.of_layer(layer)));
-        let walk = Walk {
-            setting: self,
-            speeds,
-            costs: (0..layers).map(|layer| costs_of(self.model, layer).iter().sum()).collect(),
-            rows_max: load_max * rows.iter().sum::<f64>() / speeds.len() as f64,
-            rows,
-        };
-        let mut cuts = vec![0.0];
-        walk.level(0..speeds.len(), 0..layers, &mut cuts)?;
+        let costs = Vec::from_iter((0..layers).map(|layer| costs_of(self.model, layer).iter().sum::<f64>()));
+        let rows_max = load_max * rows.iter().sum::<f64>() / speeds.len() as f64;
+        let cuts = [SLIVER, 0.0].into_iter().find_map(|sliver| {
+            let sliver_time = sliver * costs.iter().sum::<f64>() / speeds.iter().sum::<f64>();
+            let walk = Walk { setting: self, speeds, costs: &costs, rows: &rows, rows_max, sliver_time };
+            let mut cuts = vec![0.0];
+            walk.level(0..speeds.len(), 0..layers, &mut cuts).map(|()| cuts)
+        })?;
         let line = self.with_checkers(Pipeline::of_whole_layers(self.model, &cuts));
         (0..speeds.len()).all(|it| line.least_bytes[it] <= self.planned_bytes(it)).then_some(line)
     }
@@ -157,28 +172,33 @@ impl Setting<'_> {
         let mut left = self.planned_bytes(position).saturating_sub(line.least_bytes[position]);
         let mut shares = Vec::from_iter(line.pipeline.shares_at(position));
         shares.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let (mut budget, mut usual_bytes, mut most_bytes) = (Budget::default(), 0, 0);
-        for &(layer, share) in &shares {
-            let stored = self.plan.layers[layer].stored;
-            usual_bytes += (self.usually_held(layer, share) * stored as f64) as u64;
-            most_bytes += room(self.in_flight, share) as u64 * stored;
-        }
+        let [usual_stored, most_stored] = self.held_bytes(line, position, |it| it.stored);
+        let mut unloaded_layers = Vec::new();
         for (place, &(layer, _)) in shares.iter().enumerate() {
-            let reserved = if place == 0 { 0 } else { usual_bytes };
-            match left.checked_sub(self.plan.layers[layer].loaded) {
-                Some(rest) if rest >= reserved || rest == left => left = rest,
-                _ => budget.unloaded_layers.push(layer),
+            let (bytes, better) = (self.plan.layers[layer].loaded, self.plan.postponed_bytes + usual_stored);
+            match bytes == 0 || left >= bytes + if place == 0 { 0 } else { better } {
+                true => left -= bytes,
+                false => unloaded_layers.push(layer),
             }
         }
-        // A host with memory to spare never recomputes, and one without does so only in a queue that is longer than usual.
-        budget.stored_bytes = left.min(usual_bytes.max(most_bytes.min(left / 2)));
-        Budget { spare_bytes: left - budget.stored_bytes, ..budget }
+        let postponed_bytes = left.min(self.plan.postponed_bytes);
+        Budget {
+            unloaded_layers,
+            postponed_bytes,
+            activation_bytes: self.held_bytes(line, position, |it| it.microbatch)[1]
+                + (left - postponed_bytes),
+            stored_bytes: most_stored.min(left - postponed_bytes),
+        }
     }
 
-    /// The microbatches that a replica holds in the middle of a step.
-    pub fn usually_held(self, layer: usize, share: f64) -> f64 {
-        let height = layer as f64 / self.model.moe_layers() as f64;
-        room(self.in_flight, share) as f64 * (1.0 - (1.0 - HELD_AT_THE_END) * height)
+    /// The sum of `bytes` over the microbatches that the host at `position` usually holds, and over the most that it may.
+    pub fn held_bytes(self, line: &Line, position: usize, bytes: fn(&LayerBytes) -> u64) -> [u64; 2] {
+        line.pipeline.shares_at(position).fold([0; 2], |[usual, most], (layer, share)| {
+            let height = layer as f64 / self.model.moe_layers() as f64;
+            let room_bytes = room(self.in_flight, share) as u64 * bytes(&self.plan.layers[layer]);
+            let usual_share = (1.0 - (1.0 - HELD_AT_THE_END) * height) / ROOM_OVER_SHARE;
+            [usual + (room_bytes as f64 * usual_share) as u64, most + room_bytes]
+        })
     }
 
     pub fn planned_bytes(self, position: usize) -> u64 {
@@ -195,9 +215,11 @@ struct Walk<'a> {
     setting: Setting<'a>,
     speeds: &'a [f64],
     /// By layer.
-    costs: Vec<f64>,
-    rows: Vec<f64>,
+    costs: &'a [f64],
+    rows: &'a [f64],
     rows_max: f64,
+    /// A host rather works so much longer, or so much less, than have any host hold another layer for it.
+    sliver_time: f64,
 }
 
 impl Walk<'_> {
@@ -254,9 +276,8 @@ impl Walk<'_> {
                 held => (held - 1.0) / (in_flight as f64 * ROOM_OVER_SHARE) - ROUNDING,
             };
             let by_rows = if self.rows[layer] > 0.0 { rows_left / self.rows[layer] + ROUNDING } else { 1.0 };
-            let (by_work, sliver) = (work_left / cost, SLIVER * work / cost);
-            // A sliver of a layer would cost a host all of its weights.
-            let overtime = if layer + 1 < end { sliver } else { ROUNDING };
+            let (by_work, sliver) = (work_left / cost, self.sliver_time * self.speeds[host] / cost);
+            let overtime = if layer + 1 < end { sliver + ROUNDING } else { ROUNDING };
             if by_memory.min(by_rows).min(by_work + overtime) < rest {
                 let part = by_memory.min(by_rows).min(by_work).max(0.0);
                 return if place > start && part < sliver { place } else { place + part };

@@ -133,7 +133,13 @@ impl Workload {
     }
 
     /// The host has memory for `room` visits to the span.
-    pub fn bid(&self, (span, microbatch): (usize, usize), size: Size, room: usize, seconds_per_mac: f64) -> Bid {
+    pub fn bid(
+        &self,
+        (span, microbatch): (usize, usize),
+        size: Size,
+        room: usize,
+        seconds_per_mac: f64,
+    ) -> Bid {
         let queued: f64 = self.held.values().map(|(macs, leg)| macs * (leg.shares()[1] + HELD_WEIGHT)).sum();
         let paced = (microbatch + 1) as f64 / self.microbatches as f64;
         let rows_max = self.rows_max * (UNPACED_SHARE + (1.0 - UNPACED_SHARE) * paced);
@@ -173,14 +179,19 @@ mod tests {
     /// Deals a step among hosts of these speeds, each of which holds its last few visits. Returns their visits.
     fn deal(speeds: &[f64], standings: &mut [Standing], microbatches: usize) -> Vec<u64> {
         let mean_rows = microbatches as f64 / speeds.len() as f64;
-        let mut hosts = Vec::from_iter(standings.iter().map(|it| Workload::new(it.excess_rows, mean_rows, microbatches)));
+        let mut hosts =
+            Vec::from_iter(standings.iter().map(|it| Workload::new(it.excess_rows, mean_rows, microbatches)));
         for microbatch in 0..microbatches {
-            let rank = |&host: &usize| hosts[host].bid((0, microbatch), SIZE, 99, 1.0 / speeds[host]).rank(0.0);
+            let rank =
+                |&host: &usize| hosts[host].bid((0, microbatch), SIZE, 99, 1.0 / speeds[host]).rank(0.0);
             let best = (0..hosts.len()).min_by_key(rank).unwrap();
             hosts[best].take((0, microbatch), SIZE);
             hosts.iter_mut().for_each(|host| host.finish((0, microbatch.wrapping_sub(40))));
         }
-        standings.iter_mut().zip(&hosts).for_each(|(standing, host)| standing.note_step(host.taken, mean_rows));
+        standings
+            .iter_mut()
+            .zip(&hosts)
+            .for_each(|(standing, host)| standing.note_step(host.taken, mean_rows));
         hosts.iter().map(|host| host.taken).collect()
     }
 

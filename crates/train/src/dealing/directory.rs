@@ -30,7 +30,13 @@ impl Directory {
     }
 
     /// Sends `message` to that replica, now or once it is known.
-    pub fn forward(&self, peers: &Peers, at: Place, address: Address, message: Bytes) -> Result<(), TrainError> {
+    pub fn forward(
+        &self,
+        peers: &Peers,
+        at: Place,
+        address: Address,
+        message: Bytes,
+    ) -> Result<(), TrainError> {
         self.change(peers, at, |entry| entry.unsent.push((address, message)))
     }
 
@@ -44,7 +50,10 @@ impl Directory {
             let entry = entries.entry(at).or_default();
             change(entry);
             if let Some(holder) = entry.holder {
-                outcome = entry.unsent.drain(..).try_for_each(|(address, it)| peers.send(holder, address, vec![it]));
+                outcome = entry
+                    .unsent
+                    .drain(..)
+                    .try_for_each(|(address, it)| peers.send(holder, address, vec![it]));
             }
         });
         outcome

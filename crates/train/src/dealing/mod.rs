@@ -100,9 +100,14 @@ fn busy_s(context: &Context) -> f64 {
 
 impl Dealing {
     /// For a pass that has at most so many microbatches `in_flight`.
-    pub fn new(context: &Context, layout: &BatchLayout, in_flight: usize, standing: Arc<Mutex<Standing>>) -> Self {
+    pub fn new(
+        context: &Context,
+        (step, layout): (u64, &BatchLayout),
+        in_flight: usize,
+        standing: Arc<Mutex<Standing>>,
+    ) -> Self {
         let span = |layers: &Range<usize>| {
-            let (replicas, (arrivals, unstarted)) = (context.holders.replicas(layers.start), mpsc::unbounded());
+            let (replicas, (arrivals, unstarted)) = (context.replicas(layers.start, step), mpsc::unbounded());
             Span {
                 layers: layers.clone(),
                 position: replicas.iter().position(|it| it.rank == context.rank),
@@ -117,10 +122,15 @@ impl Dealing {
         let rooms = spans.iter().map(|span| span.replicas.iter().map(|it| it.room).sum());
         let window = rooms.fold(in_flight.min(layout.microbatches), usize::min);
         let rows = layout.tokens() as f64 * rows_per_token(context, 0..context.model().moe_layers());
-        let ordinary = FLOP_PER_MAC / MachineSpeeds::ORDINARY.thread_flop_per_s / context.pool.threads() as f64;
+        let ordinary =
+            FLOP_PER_MAC / MachineSpeeds::ORDINARY.thread_flop_per_s / context.pool.threads() as f64;
         let Standing { excess_rows, seconds_per_mac, .. } = *standing.lock();
         let state = State {
-            workload: Workload::new(excess_rows, rows / context.placement.hosts.len() as f64, layout.microbatches),
+            workload: Workload::new(
+                excess_rows,
+                rows / context.placement.hosts.len() as f64,
+                layout.microbatches,
+            ),
             taken: vec![0; spans.len()],
             senders: BTreeMap::new(),
             receivers: BTreeMap::new(),
@@ -195,7 +205,8 @@ impl Dealing {
                 passed(bucket);
             }
         };
-        let [(on_forwarded, forwarded), (on_answered, answered)] = [oneshot::channel::<()>(), oneshot::channel()];
+        let [(on_forwarded, forwarded), (on_answered, answered)] =
+            [oneshot::channel::<()>(), oneshot::channel()];
         self.state.lock().on_forwarded.insert((span, number), on_forwarded);
         let share = microbatch::visit(batch, microbatch, layers.clone(), &passed, on_answered);
         let begin = async |microbatch: usize, end: usize| match span == 0 && microbatch < end {
@@ -223,7 +234,9 @@ impl Dealing {
         let Span { replicas, position, arrivals, last_ones, visits, .. } = &self.spans[span];
         let position = position.expect("it is one of this host's");
         match position.checked_sub(1) {
-            Some(before) => drop(batch.peers.receive(replicas[before / 2].rank, Address::Closed { span }).await?),
+            Some(before) => {
+                drop(batch.peers.receive(replicas[before / 2].rank, Address::Closed { span }).await?)
+            }
             None => drop(last_ones.acquire_many(self.window as u32).await),
         }
         arrivals.close_channel();
@@ -281,7 +294,12 @@ impl Dealing {
         Some(workload.bid((span, microbatch), size, room, speed))
     }
 
-    fn take(&self, batch: &Batch, at @ Place { microbatch, layer }: Place, from: usize) -> Result<(), TrainError> {
+    fn take(
+        &self,
+        batch: &Batch,
+        at @ Place { microbatch, layer }: Place,
+        from: usize,
+    ) -> Result<(), TrainError> {
         let span = batch.context.holders.span_of(layer);
         self.spans[span].arrivals.unbounded_send(microbatch).map_err(|_| garbled(from))?;
         {
@@ -320,7 +338,8 @@ impl Dealing {
     /// Replaces the estimate of a visit's rows in one layer by the `rows` that its experts get.
     pub fn note_routed(&self, batch: &Batch, Place { microbatch, layer }: Place, rows: u64) {
         let tokens = (batch.layout.sequences_in(microbatch) * batch.layout.seq_len) as f64;
-        self.state.lock().workload.rows += rows as f64 - tokens * rows_per_token(batch.context, layer..layer + 1);
+        self.state.lock().workload.rows +=
+            rows as f64 - tokens * rows_per_token(batch.context, layer..layer + 1);
     }
 
     fn link_s(&self, rank: usize) -> f64 {
@@ -354,8 +373,12 @@ impl Dealing {
     /// Call it when they have arrived, or their gradient has.
     pub fn note_received(&self, batch: &Batch, at: Place, direction: Direction) -> Result<(), TrainError> {
         match direction {
-            Direction::Forward => return batch.peers.send(self.partner(at, true), Address::Arrived(at), Vec::new()),
-            Direction::Backward => self.state.lock().workload.advance(self.visit_below(batch, at), Leg::Backward),
+            Direction::Forward => {
+                return batch.peers.send(self.partner(at, true), Address::Arrived(at), Vec::new());
+            }
+            Direction::Backward => {
+                self.state.lock().workload.advance(self.visit_below(batch, at), Leg::Backward)
+            }
         }
         Ok(())
     }

@@ -75,7 +75,8 @@ impl Dealing {
             };
             let offer = Request::Offer { at, attempt, terms };
             ranks.iter().try_for_each(|&rank| self.request(batch, rank, &offer))?;
-            let answers = ranks.iter().map(|&rank| batch.peers.receive_value(rank, Address::Bid { at, attempt }));
+            let answers =
+                ranks.iter().map(|&rank| batch.peers.receive_value(rank, Address::Bid { at, attempt }));
             for (&rank, answer) in ranks.iter().zip(try_join_all(answers).await?) {
                 match answer {
                     Some(bid) => _ = bids.insert(rank, bid),
@@ -118,8 +119,12 @@ impl Dealing {
                     peers.send(from, Address::Bid { at, attempt }, vec![encode(&(!takes).then_some(bid))])?;
                 }
                 Request::Holds(at) => self.directory.note_holder(peers, at, from)?,
-                Request::Progress(at, progress) => self.directory.forward(peers, at, Address::Progress(at), progress)?,
-                Request::Last { span } => self.spans.get(span).ok_or_else(|| garbled(from))?.last_ones.add_permits(1),
+                Request::Progress(at, progress) => {
+                    self.directory.forward(peers, at, Address::Progress(at), progress)?
+                }
+                Request::Last { span } => {
+                    self.spans.get(span).ok_or_else(|| garbled(from))?.last_ones.add_permits(1)
+                }
             }
             next.number += 1;
         }

@@ -28,14 +28,19 @@ impl Units {
         microbatches: usize,
         all: impl Iterator<Item = &'a Self> + Clone,
     ) -> Result<(), String> {
-        let buckets = (0..model.stages.len()).map(Bucket::Stage).chain((0..model.moe_layers()).map(Bucket::Experts));
-        for (bucket, layer) in buckets.flat_map(|it| layers_adding_to(model, it).map(move |layer| (it, layer))) {
+        let buckets =
+            (0..model.stages.len()).map(Bucket::Stage).chain((0..model.moe_layers()).map(Bucket::Experts));
+        for (bucket, layer) in
+            buckets.flat_map(|it| layers_adding_to(model, it).map(move |layer| (it, layer)))
+        {
             let lists = all.clone().filter_map(|units| units.0.get(&(bucket.index(), layer)));
             let mut times = BTreeMap::from_iter((0..microbatches as u32).map(|it| (it, 0)));
             lists.flatten().for_each(|&microbatch| *times.entry(microbatch).or_default() += 1);
             let is_wrong = |&(it, times): &(u32, usize)| times != usize::from((it as usize) < microbatches);
             if let Some((microbatch, times)) = times.into_iter().find(is_wrong) {
-                return Err(format!("in layer {layer}, the gradient sums have microbatch {microbatch} {times} times"));
+                return Err(format!(
+                    "in layer {layer}, the gradient sums have microbatch {microbatch} {times} times"
+                ));
             }
         }
         Ok(())
@@ -43,7 +48,10 @@ impl Units {
 }
 
 /// The bucket's own layer, and the head if that shares its weights.
-pub(super) fn layers_adding_to(model: &ModelDescription, bucket: Bucket) -> impl Iterator<Item = usize> + use<> {
+pub(super) fn layers_adding_to(
+    model: &ModelDescription,
+    bucket: Bucket,
+) -> impl Iterator<Item = usize> + use<> {
     let (layer, head) = (bucket.index() / 2, model.moe_layers());
     let is_tied = bucket == Bucket::Stage(model.head_stage) && layer != head;
     [layer].into_iter().chain(is_tied.then_some(head))

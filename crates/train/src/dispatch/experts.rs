@@ -13,7 +13,6 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use tokio::sync::OwnedSemaphorePermit;
 use trimtab_balance::AssignmentSum;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
@@ -30,6 +29,7 @@ use crate::exec::{Address, Phase, Place};
 use crate::replicas::LoadedExpert;
 use crate::routing::Shadow;
 use crate::sampling::{ExpertChunk, Sampling};
+use crate::spare::{Kept, Spare};
 
 const ROWS_AHEAD: usize = 16;
 
@@ -47,6 +47,7 @@ pub(crate) struct Experts {
 struct Work {
     engine: Arc<dyn Engine>,
     sampling: Arc<Sampling>,
+    spare: Arc<Spare>,
     layer: usize,
     format: RowFormat,
     chunk_rows: usize,
@@ -84,10 +85,8 @@ struct Segment {
     lender: Option<usize>,
     /// Each token holder that has some of it, with those of its assignments.
     runs: Vec<(usize, Range<usize>)>,
-    /// For each call to the engine.
-    units: OnceLock<Vec<ExpertUnits>>,
-    /// The host's spare memory in which those keep activations, if it had enough.
-    spare_kib: Option<OwnedSemaphorePermit>,
+    /// Its calls to the engine, if the host's spare memory has room for their values.
+    kept: OnceLock<Option<Kept>>,
 }
 
 /// One row of a segment.
@@ -121,6 +120,7 @@ impl Experts {
         let work = Arc::new(Work {
             engine: context.engine.clone(),
             sampling: batch.sampling(layer).clone(),
+            spare: context.spare.clone(),
             layer,
             format: batch.format(),
             chunk_rows: batch.layout.expert_chunk_rows,
@@ -281,14 +281,7 @@ async fn segments(
                 (Arc::new(shadow.map_err(|error| error.on(context.rank))?), Some(lender))
             }
         };
-        let mut segment = Segment { number, expert, lender, runs, units: OnceLock::new(), spare_kib: None };
-        let kib = u32::try_from((segment.rows() * context.engine.kept_bytes_per_row()).div_ceil(1024));
-        if batch.is_training
-            && let Ok(kib @ 1..) = kib
-        {
-            segment.spare_kib = context.spare_kib.clone().try_acquire_many_owned(kib).ok();
-        }
-        segments.push(Arc::new(segment));
+        segments.push(Arc::new(Segment { number, expert, lender, runs, kept: OnceLock::new() }));
     }
     Ok(segments)
 }
@@ -333,8 +326,10 @@ impl Work {
         let inputs = |holder: usize| &self.inbound[holder].inputs;
         segment.expert.weights.with_weights(Directions::Forward, |weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, outputs_rd]| {
-                for ((rows, units), replies) in
-                    self.units(segment, &rows).zip(replies.chunks_mut(self.call_rows() * row_bytes))
+                for ((rows, units), replies) in rows
+                    .chunks(self.call_rows())
+                    .zip(&*self.units(segment, &rows))
+                    .zip(replies.chunks_mut(self.call_rows() * row_bytes))
                 {
                     self.decode(rows, inputs, inputs_rd)?;
                     outputs_rd.resize(inputs_rd.len(), 0.0);
@@ -363,8 +358,10 @@ impl Work {
         let d_outputs = |holder: usize| &gradients[holder].d_outputs;
         segment.expert.weights.with_weights(Directions::Both, |weights| {
             BUFFERS.with_borrow_mut(|[inputs_rd, d_rows_rd]| {
-                for ((rows, units), replies) in
-                    self.units(segment, &rows).zip(replies.chunks_mut(self.call_rows() * row_bytes))
+                for ((rows, units), replies) in rows
+                    .chunks(self.call_rows())
+                    .zip(&*self.units(segment, &rows))
+                    .zip(replies.chunks_mut(self.call_rows() * row_bytes))
                 {
                     self.decode(rows, inputs, inputs_rd)?;
                     self.decode(rows, d_outputs, d_rows_rd)?;
@@ -410,26 +407,27 @@ impl Work {
         (self.engine.expert_rows_together() / self.chunk_rows).max(1) * self.chunk_rows
     }
 
-    /// A segment's `rows`, by call to the engine.
-    fn units<'a>(
-        &self,
-        segment: &'a Segment,
-        rows: &'a [Row],
-    ) -> impl Iterator<Item = (&'a [Row], &'a ExpertUnits)> {
+    /// For each call to the engine with a segment's `rows`.
+    fn units(&self, segment: &Segment, rows: &[Row]) -> Arc<[ExpertUnits]> {
         // An expert chunk is named by its expert and its first token.
         let key = |rows: &[Row]| {
             self.unit_keys.map_or(trimtab_model::EVALUATION_UNIT, |keys| {
                 keys.fork(u64::from(segment.number)).bits(u64::from(rows[0].token))
             })
         };
-        let units = |rows: &[Row]| ExpertUnits {
-            step: self.step,
-            keys: rows.chunks(self.chunk_rows).map(key).collect(),
-            rows: self.chunk_rows,
-            kept: segment.spare_kib.is_some().then(OnceLock::new),
+        let units = |keeps: bool| {
+            let of_call = |rows: &[Row]| ExpertUnits {
+                step: self.step,
+                keys: rows.chunks(self.chunk_rows).map(key).collect(),
+                rows: self.chunk_rows,
+                kept: keeps.then(OnceLock::new),
+            };
+            rows.chunks(self.call_rows()).map(of_call).collect()
         };
-        let calls = rows.chunks(self.call_rows());
-        calls.clone().zip(segment.units.get_or_init(|| calls.map(units).collect()))
+        let bytes = self.unit_keys.map_or(0, |_| (rows.len() * self.engine.kept_bytes_per_row()) as u64);
+        let kept =
+            segment.kept.get_or_init(|| (bytes > 0).then(|| self.spare.keep(bytes, || units(true)))?);
+        kept.as_ref().and_then(Kept::units).unwrap_or_else(|| units(false))
     }
 
     fn chunk<'a>(

@@ -35,7 +35,8 @@ impl Told {
 
     pub(super) fn send_progress(&self, batch: &Batch, at: Place) -> Result<(), TrainError> {
         let next = Place { microbatch: at.microbatch + batch.layout.partitions, ..at };
-        let progress = self.progress.clone().filter(|_| !batch.carried.done.microbatches.contains(&next.microbatch));
+        let progress =
+            self.progress.clone().filter(|_| !batch.carried.done.microbatches.contains(&next.microbatch));
         match (progress, &batch.dealing) {
             (Some(progress), Some(dealing)) => dealing.send_progress(batch, next, progress),
             (Some(progress), None) => batch.peers.send(

@@ -181,11 +181,11 @@ async fn with_large_experts_whose_chunks_go_together_and_keep_what_spare_memory_
     for memory_bytes in [0, 1 << 34] {
         let hosts = HostShape::uniform(3, 1, 2).into_iter().map(|host| HostShape { memory_bytes, ..host });
         let cluster = fixture.start_on(hosts.collect(), 2, None).await;
-        let spare_kib = cluster.trainers[0].context.spare_kib.clone();
-        let at_first = spare_kib.available_permits();
+        let spare = cluster.trainers[0].context.spare.clone();
+        let at_first = spare.free_bytes();
         assert_eq!(at_first > 0, memory_bytes > 0);
         assert_eq!(cluster.finish().await, expected);
-        assert_eq!(spare_kib.available_permits(), at_first);
+        assert_eq!(spare.free_bytes(), at_first);
     }
 }
 

@@ -149,6 +149,11 @@ fn dense_replicas(shape: &GroupShape, parameters: &[u64]) -> f64 {
     held.sum()
 }
 
+/// What it adds to the dense work that so many `threads` share so many token chunks.
+fn sharing_cost(chunks: usize, threads: f64) -> f64 {
+    if (chunks as f64) < threads { SHARING_COST / (chunks as f64).sqrt() } else { 0.0 }
+}
+
 fn runs<T>(items: &[T], count: usize) -> impl Iterator<Item = &[T]> {
     (0..count).map(move |run| &items[run * items.len() / count..(run + 1) * items.len() / count])
 }
@@ -305,8 +310,7 @@ impl<'a> CostModel<'a> {
         // In each layer a token chunk has one host, and in the PyTorch engine one thread.
         let chunk_threads = if self.memory.shares_chunks() { threads / size } else { 1.0 };
         let takers = threads / chunk_threads / shape.depth();
-        let at_once = plan.chunks_at_once as f64;
-        let sharing_cost = if at_once < chunk_threads { SHARING_COST / at_once.sqrt() } else { 0.0 };
+        let sharing_cost = sharing_cost(plan.chunks_at_once, chunk_threads);
         let dense_cost = (1.0 + sharing_cost) * if plan.recompute { RECOMPUTE_COST } else { 1.0 };
         let dense_macs = (chunks / takers).ceil() * takers * chunk_tokens * model.dense_macs_per_token as f64;
         let rows = chunks * chunk_tokens * (model.top_k * model.moe_layers()) as f64;

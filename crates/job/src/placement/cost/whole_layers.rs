@@ -5,8 +5,8 @@
 use super::*;
 use crate::placement::candidates::tries_whole_layers;
 use crate::placement::pipeline::costs_of;
-use crate::placement::whole_layers::{Line, Setting};
-use crate::placement::{Budget, KeptShares, LOAD_MAX};
+use crate::placement::whole_layers::{LayerBytes, Line, Setting};
+use crate::placement::{KeptShares, LOAD_MAX};
 
 /// The microbatches in flight that are tried, for each host. A line is a closed network of queues, which wants over two.
 const IN_FLIGHT_PER_HOST: [f64; 8] = [3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.5];
@@ -14,6 +14,10 @@ const IN_FLIGHT_PER_HOST: [f64; 8] = [3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.5];
 const CHUNKS_AT_ONCE: usize = 2;
 /// What an ordinary pair of machines gets of a link. A microbatch adds up the times of many pairs.
 const USUAL_PAIR_LINK_SHARE: f64 = 0.27;
+/// The part of the experts' time that kept gate and up values save.
+const KEEPING_GAIN: f64 = 0.17;
+/// Like [`PIPELINE_COST`], where each microbatch goes to whichever replica is free.
+const DEALT_PIPELINE_COST: f64 = 1.03;
 
 impl CostModel<'_> {
     /// `ranks` are in the order of the line. Nothing if the job may not have whole layers, or they do not fit.
@@ -44,8 +48,9 @@ impl CostModel<'_> {
             let line = setting.line(&speeds, &kept, LOAD_MAX)?;
             let (work, sent) = self.work_of_line(setting, &line, &links);
             let planned = |position| {
-                let Budget { spare_bytes, .. } = setting.budget(&line, position);
-                setting.planned_bytes(position) - spare_bytes
+                let most = setting.held_bytes(&line, position, |it| it.microbatch + it.stored + it.kept)[1];
+                let unused_bytes = setting.budget(&line, position).activation_bytes.saturating_sub(most);
+                setting.planned_bytes(position) - unused_bytes
             };
             let memory_bytes = (0..hosts.len()).map(planned).max()?;
             Some((in_flight, work, sent, memory_bytes, self.busiest_in_one_step(&line)))
@@ -103,48 +108,36 @@ impl CostModel<'_> {
             ]
             .map(|it| it as f64)
         };
-        let (mut flop, mut other_s, mut threads, mut slowest) = (0.0, 0.0, 0.0, 0f64);
+        let mean_threads =
+            setting.hosts.iter().map(|host| f64::from(host.threads.max(1))).sum::<f64>() / hosts;
+        let (threads, sharing_cost) = (mean_threads * hosts, sharing_cost(CHUNKS_AT_ONCE, mean_threads));
+        let (mut flop, mut other_s, mut plain_macs, mut slowest) = (0.0, 0.0, 0.0, 0f64);
         for (position, host) in setting.hosts.iter().enumerate() {
-            let (budget, shares) = (setting.budget(line, position), || line.pipeline.shares_at(position));
-            let wanted = |(layer, share)| {
-                setting.usually_held(layer, share) * setting.plan.layers[layer].stored as f64
+            let (budget, mut own_macs) = (setting.budget(line, position), 0.0);
+            let [least, stored, kept] =
+                [|it: &LayerBytes| it.microbatch, |it: &LayerBytes| it.stored, |it: &LayerBytes| it.kept]
+                    .map(|bytes| setting.held_bytes(line, position, bytes)[0] as f64);
+            let stored_bytes = stored.min(budget.stored_bytes as f64);
+            let recomputed = match job.spec.parallelism.recompute {
+                Some(true) => 1.0,
+                _ => (stored - stored_bytes) / stored.max(1.0),
             };
-            let recomputed = match shares().map(wanted).sum::<f64>() {
-                _ if job.spec.parallelism.recompute == Some(true) => 1.0,
-                wanted_bytes => (1.0 - (budget.stored_bytes as f64 + 1.0) / wanted_bytes).max(0.0),
-            };
-            let own_threads = f64::from(host.threads.max(1));
-            let sharing_cost = if own_threads > CHUNKS_AT_ONCE as f64 {
-                SHARING_COST / (CHUNKS_AT_ONCE as f64).sqrt()
-            } else {
-                0.0
-            };
+            let kept = kept.min(budget.activation_bytes as f64 - least - stored_bytes) / kept.max(1.0);
             let dense_cost = (1.0 + sharing_cost) * (1.0 + (RECOMPUTE_COST - 1.0) * recomputed);
-            let mut plain_macs = 0.0;
-            for (layer, share) in shares() {
+            for (layer, share) in line.pipeline.shares_at(position) {
                 let ([dense, experts], [all, trained]) = (costs_of(model, layer), weights(layer));
                 let uses = if budget.unloaded_layers.contains(&layer) { share * microbatches } else { 0.0 };
-                plain_macs += share * tokens * (dense * (1.0 + sharing_cost) + experts);
-                flop += 2.0 * share * tokens * (dense * dense_cost + experts);
+                own_macs += share * (dense + experts);
+                flop += 2.0 * share * tokens * (dense * dense_cost + experts * (1.0 - KEEPING_GAIN * kept));
                 other_s += trained * REPLICA_S_PER_PARAMETER
                     + 2.0 * (all - trained + uses * all) * ARRANGE_S_PER_PARAMETER
                     + share * tokens * TOKEN_S_PER_LAYER;
             }
-            threads += own_threads;
-            slowest = slowest.max(plain_macs / own_threads);
+            plain_macs += own_macs;
+            slowest = slowest.max(own_macs / f64::from(host.threads.max(1)));
         }
-        // The cuts will follow what recomputing costs each host, but not what its memory or its load forbids.
-        let mean_threads = threads / hosts;
-        let sharing_cost = if mean_threads > CHUNKS_AT_ONCE as f64 {
-            SHARING_COST / (CHUNKS_AT_ONCE as f64).sqrt()
-        } else {
-            0.0
-        };
-        let plain_macs: f64 = (0..=head)
-            .map(|layer| costs_of(model, layer))
-            .map(|[dense, experts]| tokens * (dense * (1.0 + sharing_cost) + experts))
-            .sum();
-        let pace = (slowest * threads / plain_macs).max(PIPELINE_COST);
+        // The cuts will follow what each host's memory saves it, but cannot make up for what memory or load forbids.
+        let pace = (slowest * threads / plain_macs).max(DEALT_PIPELINE_COST);
 
         let is_cut = |&layer: &usize| line.pipeline.is_cut_before(layer);
         let hand_offs = (1..=head).filter(is_cut).count() as f64;
@@ -154,9 +147,8 @@ impl CostModel<'_> {
             Traffic { bytes: hand_off_bytes / hosts, messages: 2.0 * hand_offs * microbatches / hosts },
             Traffic { bytes: traded / hosts * wire_bytes_per_parameter(&job.spec), messages: 2.0 * hosts },
         ];
-        // A host's peers are the replicas of the layers before and after its own.
-        let peers = 2.0 * (0..=head).map(replicas).sum::<f64>() / (head + 1) as f64;
-        let on_links = links.work(&[sent], Some(peers));
+        // Dealing avoids slow pairs, so a host has the whole of its link.
+        let on_links = links.work(&[sent], None);
         other_s += (self.trained[0] + self.trained[1]) * UPDATE_S_PER_PARAMETER
             + (sent[0].bytes + sent[1].bytes) * hosts / SOCKET_BYTES_PER_S;
         let spans_machines = setting.hosts.iter().any(|host| host.machine != setting.hosts[0].machine);

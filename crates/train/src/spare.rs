@@ -1,0 +1,163 @@
+//! The memory in which a host keeps what it could compute again. Nothing here can change a bit.
+//!
+//! A replica of whole layers must have room for far more token chunks than it usually holds. Its experts' gate and up values
+//! borrow that room, and are dropped when a chunk needs it.
+//!
+//! Invariant: what is held and what is kept add up to no more than the budget, as long as what is held does.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use trimtab_job::Job;
+use trimtab_job::placement::{Holders, Placement};
+use trimtab_model::{Allowance, ExpertUnits};
+
+/// One host's.
+pub(crate) struct Spare {
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// It is negative only while nothing is kept.
+    free_bytes: i128,
+    /// What is left for activations that need not be recomputed. Those cannot be dropped.
+    storable_bytes: u64,
+    is_frugal: bool,
+    /// By age, with their bytes.
+    kept: BTreeMap<u64, (Arc<[ExpertUnits]>, u64)>,
+    next_number: u64,
+}
+
+/// A token chunk's activations, until this is dropped.
+pub(crate) struct Held {
+    spare: Arc<Spare>,
+    least_bytes: u64,
+    stored_bytes: Option<u64>,
+}
+
+/// Some expert chunks that keep their values, until this is dropped or their room is needed.
+pub(crate) struct Kept {
+    spare: Arc<Spare>,
+    number: u64,
+}
+
+impl Spare {
+    /// Also returns the host's allowance for postponed gradients.
+    pub fn new(
+        job: &Job,
+        placement: &Placement,
+        holders: &Holders,
+        rank: usize,
+    ) -> (Arc<Self>, Arc<Allowance>) {
+        let postponed_bytes = placement.postponed_bytes(job, rank);
+        match holders.budget(rank) {
+            Some(it) => {
+                (Self::with(it.activation_bytes, it.stored_bytes), Allowance::new(it.postponed_bytes))
+            }
+            None => (
+                Self::with(placement.spare_bytes(rank) - postponed_bytes, 0),
+                Allowance::new(postponed_bytes),
+            ),
+        }
+    }
+
+    fn with(bytes: u64, storable_bytes: u64) -> Arc<Self> {
+        Arc::new(Self {
+            state: State { free_bytes: bytes.into(), storable_bytes, ..State::default() }.into(),
+        })
+    }
+
+    /// A frugal host keeps nothing, since the cross-check may need its memory.
+    pub fn set_frugal(&self, is_frugal: bool) {
+        self.state.lock().is_frugal = is_frugal;
+    }
+
+    /// Makes room for a token chunk that needs `least_bytes`, and `stored_bytes` more unless it recomputes.
+    pub fn hold(self: &Arc<Self>, [least_bytes, stored_bytes]: [u64; 2]) -> Held {
+        let (mut state, mut dropped) = (self.state.lock(), Vec::new());
+        let stored_bytes = Some(stored_bytes).filter(|&it| it <= state.storable_bytes && !state.is_frugal);
+        state.storable_bytes -= stored_bytes.unwrap_or(0);
+        state.free_bytes -= i128::from(least_bytes + stored_bytes.unwrap_or(0));
+        // The newest would have had their room the longest.
+        while state.free_bytes < 0
+            && let Some((_, (units, bytes))) = state.kept.pop_last()
+        {
+            state.free_bytes += i128::from(bytes);
+            dropped.push(units);
+        }
+        drop(state);
+        Held { spare: self.clone(), least_bytes, stored_bytes }
+    }
+
+    /// Keeps the `units`, whose values will take so many `bytes`, if there is room.
+    pub fn keep(self: &Arc<Self>, bytes: u64, units: impl FnOnce() -> Arc<[ExpertUnits]>) -> Option<Kept> {
+        let mut state = self.state.lock();
+        if state.is_frugal || state.free_bytes < bytes.into() {
+            return None;
+        }
+        let number = state.next_number;
+        state.next_number += 1;
+        state.free_bytes -= i128::from(bytes);
+        state.kept.insert(number, (units(), bytes));
+        Some(Kept { spare: self.clone(), number })
+    }
+
+    #[cfg(test)]
+    pub fn free_bytes(&self) -> i128 {
+        self.state.lock().free_bytes
+    }
+}
+
+impl Held {
+    /// Whether there is no room for all of the chunk's activations.
+    pub fn must_recompute(&self) -> bool {
+        self.stored_bytes.is_none()
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        let (mut state, stored_bytes) = (self.spare.state.lock(), self.stored_bytes.unwrap_or(0));
+        state.storable_bytes += stored_bytes;
+        state.free_bytes += i128::from(self.least_bytes + stored_bytes);
+    }
+}
+
+impl Kept {
+    /// Nothing if they have had to go.
+    pub fn units(&self) -> Option<Arc<[ExpertUnits]>> {
+        self.spare.state.lock().kept.get(&self.number).map(|(units, _)| units.clone())
+    }
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        let mut state = self.spare.state.lock();
+        let removed = state.kept.remove(&self.number);
+        state.free_bytes += removed.as_ref().map_or(0, |&(_, bytes)| i128::from(bytes));
+        // Their memory is freed without the lock.
+        drop(state);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn token_chunks_take_the_room_of_the_newest_kept_values_and_recompute_beyond_their_own_part() {
+        let spare = Spare::with(100, 15);
+        let kept = Vec::from_iter(std::iter::from_fn(|| spare.keep(30, || Arc::new([]))));
+        let are_kept = || Vec::from_iter(kept.iter().map(|it| it.units().is_some()));
+        assert_eq!(are_kept(), [true; 3]);
+        let held = [(); 2].map(|()| spare.hold([20, 10]));
+        assert_eq!(held.each_ref().map(Held::must_recompute), [false, true]);
+        assert_eq!((are_kept(), spare.free_bytes()), (vec![true, false, false], 20));
+        drop((held, kept));
+        assert_eq!((spare.free_bytes(), spare.hold([20, 15]).must_recompute()), (100, false));
+        spare.set_frugal(true);
+        assert!(spare.keep(1, || Arc::new([])).is_none() && spare.hold([20, 10]).must_recompute());
+    }
+}
