@@ -116,7 +116,10 @@ fn sums_that_leave_a_replica_too_early_get_their_step_refused() {
     assert_eq!(broken(), []);
     plant(Some(Bug::SumsLeaveBeforeTheLastVisit));
     let promises = Vec::from_iter(broken().iter().map(|violation| violation.promise));
-    assert!(promises.contains(&Promise::Finishes) && !promises.contains(&Promise::SameAsCleanRun), "{promises:?}");
+    assert!(
+        promises.contains(&Promise::Finishes) && !promises.contains(&Promise::SameAsCleanRun),
+        "{promises:?}"
+    );
 }
 
 #[test]

@@ -81,7 +81,8 @@ impl Expected {
     /// What follows from the job file alone.
     pub fn of(spec: &JobSpec) -> Self {
         Self {
-            may_be_pipelined: spec.parallelism.pipeline_stages > Some(1) || spec.parallelism.whole_layers == Some(true),
+            may_be_pipelined: spec.parallelism.pipeline_stages > Some(1)
+                || spec.parallelism.whole_layers == Some(true),
             group_size_min: spec.parallelism.expert_parallel_size.unwrap_or(1),
             last_step: spec.steps,
             top_k: spec.model.top_k as u64,

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use trimtab_job::placement::LOAD_MAX;
 
 /// The part of a visit's work that its forward pass is.
 const FORWARD_SHARE: f64 = 0.36;
@@ -51,9 +50,9 @@ pub(crate) struct Standing {
 }
 
 impl Standing {
-    /// Takes in the `rows` that this host has put through experts in a step, and those of the mean host.
-    pub fn note_step(&mut self, rows: u64, mean_rows: f64) {
-        self.excess_rows = (self.excess_rows + rows as f64 - LOAD_MAX * mean_rows).max(0.0);
+    /// Takes in the `rows` that this host has put through experts in a step, and its limit in that step.
+    pub fn note_step(&mut self, rows: u64, rows_max: f64) {
+        self.excess_rows = (self.excess_rows + rows as f64 - rows_max).max(0.0);
     }
 }
 
@@ -126,10 +125,16 @@ pub(super) struct Workload {
 }
 
 impl Workload {
-    /// For a host that starts with `excess_rows`, where the mean host will have `mean_rows`.
-    pub fn new(excess_rows: f64, mean_rows: f64, microbatches: usize) -> Self {
-        let (held, rows_max) = (BTreeMap::new(), LOAD_MAX * mean_rows);
-        Self { held, taken: 0, finished_macs: 0.0, rows: excess_rows, rows_max, microbatches }
+    /// For a host that starts with `excess_rows`.
+    pub fn new(excess_rows: f64, rows_max: f64, microbatches: usize) -> Self {
+        Self {
+            held: BTreeMap::new(),
+            taken: 0,
+            finished_macs: 0.0,
+            rows: excess_rows,
+            rows_max,
+            microbatches,
+        }
     }
 
     /// The host has memory for `room` visits to the span.
@@ -178,9 +183,9 @@ mod tests {
 
     /// Deals a step among hosts of these speeds, each of which holds its last few visits. Returns their visits.
     fn deal(speeds: &[f64], standings: &mut [Standing], microbatches: usize) -> Vec<u64> {
-        let mean_rows = microbatches as f64 / speeds.len() as f64;
+        let rows_max = 1.25 * microbatches as f64 / speeds.len() as f64;
         let mut hosts =
-            Vec::from_iter(standings.iter().map(|it| Workload::new(it.excess_rows, mean_rows, microbatches)));
+            Vec::from_iter(standings.iter().map(|it| Workload::new(it.excess_rows, rows_max, microbatches)));
         for microbatch in 0..microbatches {
             let rank =
                 |&host: &usize| hosts[host].bid((0, microbatch), SIZE, 99, 1.0 / speeds[host]).rank(0.0);
@@ -191,7 +196,7 @@ mod tests {
         standings
             .iter_mut()
             .zip(&hosts)
-            .for_each(|(standing, host)| standing.note_step(host.taken, mean_rows));
+            .for_each(|(standing, host)| standing.note_step(host.taken, rows_max));
         hosts.iter().map(|host| host.taken).collect()
     }
 

@@ -126,11 +126,7 @@ impl Dealing {
             FLOP_PER_MAC / MachineSpeeds::ORDINARY.thread_flop_per_s / context.pool.threads() as f64;
         let Standing { excess_rows, seconds_per_mac, .. } = *standing.lock();
         let state = State {
-            workload: Workload::new(
-                excess_rows,
-                rows / context.placement.hosts.len() as f64,
-                layout.microbatches,
-            ),
+            workload: Workload::new(excess_rows, rows_max(context, rows), layout.microbatches),
             taken: vec![0; spans.len()],
             senders: BTreeMap::new(),
             receivers: BTreeMap::new(),
@@ -386,6 +382,11 @@ impl Dealing {
     fn visit_below(&self, batch: &Batch, at: Place) -> (usize, usize) {
         (batch.context.holders.span_of(at.layer - 1), at.microbatch)
     }
+}
+
+/// The load limit of one host, where all together put so many `rows` through experts.
+pub(crate) fn rows_max(Context { placement, .. }: &Context, rows: f64) -> f64 {
+    placement.parallelism.stage_load_max * rows / placement.hosts.len() as f64
 }
 
 /// The ranks of the first microbatches, which all hosts know without asking.
