@@ -50,7 +50,7 @@ async fn random_jobs_have_one_digest_on_any_replicas_of_whole_layers() {
         assert_eq!(digests, fixture.digests(1).await, "{overrides:?} on {hosts} hosts");
         let Trainer { attempts, context, .. } = &cluster.trainers[0];
         redone += usize::from(attempts.keys().any(|&(_, attempt, _)| attempt > 0));
-        most_replicas = most_replicas.max(context.holders.replicas(0).len());
+        most_replicas = most_replicas.max(context.replicas(0, 1).len());
     }
     assert!(redone > 0 && most_replicas > 6, "{redone} and {most_replicas}");
 }
@@ -101,9 +101,9 @@ async fn a_fast_replica_takes_more_but_stops_at_the_load_limit() {
 #[tokio::test]
 async fn a_replica_never_holds_more_than_it_has_room_for_and_no_rows_travel() {
     let mut cluster = with_a_greedy_host(&["parallelism.microbatches_in_flight=12"], 4).await;
-    let holders = &cluster.trainers[0].context.holders;
+    let context = &cluster.trainers[0].context;
     let rooms = (1..4)
-        .flat_map(|layer| holders.replicas(layer).into_iter().map(move |it| ((it.rank, layer), it.room)));
+        .flat_map(|layer| context.replicas(layer, 1).into_iter().map(move |it| ((it.rank, layer), it.room)));
     let rooms = BTreeMap::from_iter(rooms);
     // By rank and layer: what it holds, and the most that it has held.
     let held = Arc::new(Mutex::new(BTreeMap::<_, [usize; 2]>::new()));
