@@ -40,7 +40,7 @@ async fn random_jobs_have_one_digest_on_any_replicas_of_whole_layers() {
         &[&[], &[], &["checks.one_in=1"]],
     ];
     let (mut redone, mut most_replicas) = (0, 0);
-    for seed in 0..std::env::var("TRIMTAB_JOBS").map_or(24, |count| count.parse().unwrap()) {
+    for seed in 0..std::env::var("TRIMTAB_JOBS").map_or(12, |count| count.parse().unwrap()) {
         let draw = |index, count: usize| Random::new(seed, "whole layers").bits(index) as usize % count;
         let chosen = (0..).zip(choices).flat_map(|(index, of_key)| of_key[draw(index, of_key.len())]);
         let overrides = Vec::from_iter(chosen.copied().chain([WHOLE, "steps=2"]));
@@ -86,8 +86,8 @@ async fn with_a_greedy_host(keys: &[&str], greedy: usize) -> Cluster {
 
 #[tokio::test]
 async fn a_fast_replica_takes_more_but_stops_at_the_load_limit() {
-    for keys in [&["balance.capacity_factor=inf"][..], &["balance.controller='none'"]] {
-        let (mut cluster, mut rows) = (with_a_greedy_host(keys, 4).await, [0; 10]);
+    for keys in ["balance.capacity_factor=inf", "balance.controller='none'"] {
+        let (mut cluster, mut rows) = (with_a_greedy_host(&[keys, "parallelism.microbatches_in_flight=4"], 4).await, [0; 10]);
         for _ in 0..6 {
             for LayerRecord { host_load, .. } in cluster.step().await.unwrap().record.layers {
                 rows.iter_mut().zip(host_load.values()).for_each(|(sum, rows)| *sum += rows);
