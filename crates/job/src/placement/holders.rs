@@ -63,7 +63,7 @@ pub struct Holders {
 struct Group {
     ranks: Vec<u32>,
     pipeline: Pipeline,
-    /// The [`Pipeline::busiest_load`] of the cuts that it would have without drops.
+    /// The [`Pipeline::busiest_load`] of the cuts that it would have without drops, or with whole layers its limit.
     load_without_drops: f64,
     /// For each expert of each layer, its holder's `ep_rank`, which is its index among that layer's hosts.
     ep_ranks: Vec<u32>,
@@ -111,7 +111,8 @@ impl Holders {
             let (line, budgets) = fastest_line(placement, model, speeds, &kept)?;
             let Line { pipeline, checkers, .. } = line;
             let (ranks, ep_ranks) = (groups[0].clone(), vec![0; owners.len()]);
-            let groups = vec![Group { ranks, pipeline, load_without_drops: 1.0, ep_ranks }];
+            let load_without_drops = placement.parallelism.stage_load_max;
+            let groups = vec![Group { ranks, pipeline, load_without_drops, ep_ranks }];
             let spans =
                 spans(&groups, model.stages.len(), |layer| groups[0].with_checkers(layer, &checkers[layer]));
             let budgets = coordinates.iter().map(|it| budgets[it.position].clone()).collect();
@@ -155,7 +156,7 @@ impl Holders {
                 let Some((line, _)) = fastest_line(placement, model, speeds, &self.kept) else {
                     return false;
                 };
-                let load_max = line_load_max(&self.kept).max(line.pipeline.load_with(&self.kept));
+                let load_max = line_load_max(placement, &self.kept).max(line.pipeline.load_with(&self.kept));
                 (line.pipeline, load_max * RECUT_OVERLOAD_MIN)
             } else {
                 let fastest = fastest_pipeline(placement, model, &group.ranks, speeds);
@@ -337,11 +338,11 @@ fn level_enough(
 }
 
 /// The most load that a line of whole layers is to give a host. Drops vary from step to step, and so need some room.
-fn line_load_max(kept: &KeptShares) -> f64 {
+fn line_load_max(placement: &Placement, kept: &KeptShares) -> f64 {
     match (kept.cuts_lag(), kept.are_unequal()) {
         (true, _) => MAKING_UP_LOAD,
         (false, true) => PLANNED_LOAD_MAX,
-        (false, false) => LOAD_MAX,
+        (false, false) => placement.parallelism.stage_load_max,
     }
 }
 
@@ -356,7 +357,7 @@ fn fastest_line(
     let hosts = Vec::from_iter(ranks.iter().map(|&rank| placement.hosts[rank as usize]));
     let in_flight = plan.memory.microbatches_in_flight;
     let setting = Setting { model, plan: plan.whole_layers.as_ref()?, in_flight, hosts: &hosts };
-    let (speeds, load_max) = (speeds.of_each(ranks), line_load_max(kept));
+    let (speeds, load_max) = (speeds.of_each(ranks), line_load_max(placement, kept));
     let mut loads = [1.0, 1.05, 1.1, 1.2, 1.4].into_iter().map(|factor| factor * load_max);
     let line = loads.find_map(|load| setting.line(&speeds, kept, load))?;
     let budgets = (0..hosts.len()).map(|position| setting.budget(&line, position)).collect();

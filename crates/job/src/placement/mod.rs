@@ -91,6 +91,7 @@ pub struct Parallelism {
     /// Into how many stages each group is cut, if it has so many hosts.
     pub pipeline_stages: usize,
     /// The greatest [`Pipeline::busiest_load`] that the load promise leaves to cuts which follow the hosts' speeds.
+    /// With whole layers, it is the most rows that a host is dealt, over the mean.
     pub stage_load_max: f64,
     /// How a host trades memory for speed.
     pub memory: MemoryPlan,

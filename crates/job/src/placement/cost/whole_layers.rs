@@ -18,6 +18,8 @@ const USUAL_PAIR_LINK_SHARE: f64 = 0.27;
 const KEEPING_GAIN: f64 = 0.17;
 /// Like [`PIPELINE_COST`], where each microbatch goes to whichever replica is free.
 const DEALT_PIPELINE_COST: f64 = 1.03;
+/// The most expert work that a replica is given, over the mean.
+const DEALT_LOAD_MAX: f64 = 1.28;
 
 impl CostModel<'_> {
     /// `ranks` are in the order of the line. Nothing if the job may not have whole layers, or they do not fit.
@@ -43,9 +45,12 @@ impl CostModel<'_> {
         counts.dedup();
         let (groups, kept) = (vec![ranks.to_vec()], KeptShares::new(model.moe_layers()));
         let links = Links::new(self.hosts, &groups);
+        // Dealing counts the rows really computed, so it needs little more margin than whole microbatches do.
+        let mean_visits = (layout.microbatches * model.moe_layers()) as f64 / hosts.len() as f64;
+        let load_max = ((LOAD_PROMISED * mean_visits).floor() / mean_visits).clamp(LOAD_MAX, DEALT_LOAD_MAX);
         let with = |in_flight| {
             let setting = Setting { model, plan: &whole_layers, in_flight, hosts: &hosts };
-            let line = setting.line(&speeds, &kept, LOAD_MAX)?;
+            let line = setting.line(&speeds, &kept, load_max)?;
             let (work, sent) = self.work_of_line(setting, &line, &links);
             let planned = |position| {
                 let most = setting.held_bytes(&line, position, |it| it.microbatch + it.stored + it.kept)[1];
@@ -53,7 +58,13 @@ impl CostModel<'_> {
                 setting.planned_bytes(position) - unused_bytes
             };
             let memory_bytes = (0..hosts.len()).map(planned).max()?;
-            Some((in_flight, work, sent, memory_bytes, self.busiest_in_one_step(&line)))
+            Some((
+                in_flight,
+                work,
+                sent,
+                memory_bytes,
+                (line.pipeline.load_with(&kept) * mean_visits).ceil() / mean_visits,
+            ))
         };
         // Of two that are equally fast, the leaner is taken.
         let (in_flight, work, sent, memory_bytes, load) = (counts.into_iter().rev().filter_map(with))
@@ -62,7 +73,7 @@ impl CostModel<'_> {
         let parallelism = Parallelism {
             groups,
             pipeline_stages: hosts.len(),
-            stage_load_max: LOAD_MAX,
+            stage_load_max: load_max,
             memory: plan(in_flight),
             memory_bytes,
             delivery_bytes: 0,
@@ -77,17 +88,6 @@ impl CostModel<'_> {
             excess_bytes: 0,
             overload: (load - LOAD_PROMISED).max(0.0),
         })
-    }
-
-    /// The greatest load over the mean, if each share is rounded up to whole microbatches.
-    fn busiest_in_one_step(&self, line: &Line) -> f64 {
-        let MemoryModel { model, layout, .. } = &self.memory;
-        let of_host = |position| {
-            let layers = line.pipeline.shares_at(position).filter(|&(layer, _)| layer < model.moe_layers());
-            layers.map(|(_, share)| (share * layout.microbatches as f64).ceil()).sum::<f64>()
-        };
-        let most = (0..self.hosts.len()).map(of_host).fold(0.0, f64::max);
-        most * self.hosts.len() as f64 / (layout.microbatches * model.moe_layers()) as f64
     }
 
     /// Also returns the tokens and the weights that the mean host sends.
