@@ -67,6 +67,8 @@ table! {
     FineRows = 16, Evaluations, 15, |it| it.init.is_some() && it.exchange.precision == RowPrecision::Int8;
     /// See [`trimtab_balance::GroupLimit::moves_whole_tokens`].
     MovesWholeTokens = 32, Gradients, 16, choices_share_groups;
+    /// A large model's microbatch is one sequence, if that is long enough. See journal/decisions/step/whole-layers.md.
+    SingleSequences = 64, Gradients, 16, JobSpec::suits_single_sequences;
 }
 
 /// Never add to them.
