@@ -15,6 +15,9 @@ const CROWDED_LOAD_MAX: f64 = 1.1;
 /// A smaller model gets a pipeline only if it asks for one. A whole replica of it costs a host little.
 const PIPELINE_PARAMETERS_MIN: u64 = 1 << 26;
 
+/// A model with fewer weights in its experts gets whole layers only if it asks. Its visits to a layer are so short that dealing
+/// them would count, and an ordinary host can hold all of it.
+const WHOLE_LAYERS_PARAMETERS_MIN: u64 = 1 << 30;
 /// A microbatch keeps only one host of whole layers busy, so with fewer the line would do little but fill and drain.
 const WHOLE_LAYER_MICROBATCHES_PER_HOST_MIN: usize = 3;
 
@@ -47,10 +50,11 @@ pub(super) fn stage_counts(
     microbatches: usize,
 ) -> Vec<usize> {
     let halves = |most: usize| (0..=most.ilog2()).map(move |power| most >> power);
+    let is_small = || model.expert_parameters() + model.dense_parameters() < PIPELINE_PARAMETERS_MIN;
     let mut counts = match job.spec.parallelism.pipeline_stages.map(|asked| asked.min(size)) {
         _ if job.spec.torch.is_some() => vec![1],
         Some(asked) => ascending(halves(asked).chain(asked.saturating_sub(3).max(1)..asked)),
-        None if is_small(model) => vec![1],
+        None if model.expert_parameters() < PIPELINE_PARAMETERS_MIN && is_small() => vec![1],
         // With fewer microbatches than it is deep, most of a pipeline would always be idle.
         None => {
             // After a loss, a few wide stages should stay nearly as wide as they were.
@@ -70,14 +74,9 @@ pub(super) fn tries_whole_layers(job: &Job, model: &ModelDescription, hosts: usi
         let is_free =
             asked.pipeline_stages.is_none() && asked.expert_parallel_size.is_none() && spec.balance.spill;
         let fills_the_line = job.batch_layout().microbatches >= WHOLE_LAYER_MICROBATCHES_PER_HOST_MIN * hosts;
-        is_free && fills_the_line && !is_small(model)
+        is_free && fills_the_line && model.expert_parameters() >= WHOLE_LAYERS_PARAMETERS_MIN
     };
     hosts > 1 && spec.torch.is_none() && asked.whole_layers.unwrap_or_else(suits)
-}
-
-fn is_small(model: &ModelDescription) -> bool {
-    model.expert_parameters() < PIPELINE_PARAMETERS_MIN
-        && model.expert_parameters() + model.dense_parameters() < PIPELINE_PARAMETERS_MIN
 }
 
 fn ascending(counts: impl Iterator<Item = usize>) -> Vec<usize> {

@@ -16,6 +16,8 @@ const CHUNKS_AT_ONCE: usize = 2;
 const USUAL_PAIR_LINK_SHARE: f64 = 0.27;
 /// The part of the experts' time that kept gate and up values save.
 const KEEPING_GAIN: f64 = 0.17;
+/// The part of the arithmetic that is for the weights' gradients, for which no other host waits if it is postponed.
+const POSTPONED_SHARE: f64 = 0.2;
 /// Like [`PIPELINE_COST`], where each microbatch goes to whichever replica is free.
 const DEALT_PIPELINE_COST: f64 = 1.03;
 /// The most expert work that a replica is given, over the mean.
@@ -112,6 +114,7 @@ impl CostModel<'_> {
             setting.hosts.iter().map(|host| f64::from(host.threads.max(1))).sum::<f64>() / hosts;
         let (threads, sharing_cost) = (mean_threads * hosts, sharing_cost(CHUNKS_AT_ONCE, mean_threads));
         let (mut flop, mut other_s, mut plain_macs, mut slowest) = (0.0, 0.0, 0.0, 0f64);
+        let mut postponing = 0.0;
         for (position, host) in setting.hosts.iter().enumerate() {
             let (budget, mut own_macs) = (setting.budget(line, position), 0.0);
             let [least, stored, kept] =
@@ -133,6 +136,7 @@ impl CostModel<'_> {
                     + 2.0 * (all - trained + uses * all) * ARRANGE_S_PER_PARAMETER
                     + share * tokens * TOKEN_S_PER_LAYER;
             }
+            postponing += budget.postponed_bytes as f64 / setting.plan.postponed_bytes.max(1) as f64;
             plain_macs += own_macs;
             slowest = slowest.max(own_macs / f64::from(host.threads.max(1)));
         }
@@ -155,7 +159,7 @@ impl CostModel<'_> {
         // Smaller microbatches share the places of the largest.
         let largest = layout.token_chunks().div_ceil(layout.chunks_in(0));
         let passage = Passage {
-            thread_flop: flop / largest as f64 / mean_threads,
+            thread_flop: flop * (1.0 - POSTPONED_SHARE * postponing / hosts) / largest as f64 / mean_threads,
             link_bytes: if spans_machines {
                 hand_off_bytes / largest as f64 / USUAL_PAIR_LINK_SHARE
             } else {
