@@ -84,11 +84,30 @@ fn ernie_is_admitted_to_64_disks_of_24_gigabytes() {
     assert!(footprint(&job(ERNIE_21B, 64, &[]), 64).disk_bytes <= 24_000_000_000);
 }
 
+/// As a new job is bound.
+const NEW: [&str; 3] = ["rules=64", "numerics.head_samples=256", "numerics.backward_factors='int7'"];
+
+#[test]
+fn a_new_job_of_ernie_gets_whole_layers_and_a_model_with_larger_ones_does_not() {
+    for (layers, hosts) in [(28, 128), (28, 64), (7, 16)] {
+        let job = job(ERNIE_21B, hosts, &[&NEW[..], &[&format!("model.layers={layers}")]].concat());
+        assert_eq!(job.batch_layout().chunks_in(0), 1);
+        let plan = Parallelism::choose(&job, &machines(hosts));
+        assert!(plan.has_whole_layers() && plan.memory.microbatches_in_flight > 2 * hosts, "{plan:?}");
+        assert!(plan.memory_bytes <= MEMORY_BYTES, "{plan:?}");
+    }
+    let job = job(GLM_AIR, 512, &NEW);
+    assert!(
+        job.batch_layout().chunks_in(0) == 2 && !Parallelism::choose(&job, &machines(512)).has_whole_layers()
+    );
+}
+
 /// The pairs of a chain are slow, and a host of a wide stage has many peers.
 #[test]
-fn ernie_gets_a_few_wide_stages() {
+fn without_whole_layers_ernie_gets_a_few_wide_stages() {
     for hosts in [64, 128] {
-        let plan = Parallelism::choose(&job(ERNIE_21B, hosts, &[]), &machines(hosts));
+        let job = job(ERNIE_21B, hosts, &["parallelism.whole_layers=false"]);
+        let plan = Parallelism::choose(&job, &machines(hosts));
         assert!(plan.pipeline_stages > 1 && plan.groups[0].len() >= 8 * plan.pipeline_stages, "{plan:?}");
     }
 }
