@@ -1,7 +1,8 @@
 //! Hidden states on their way from the token holders of one span to those of the next, and their gradient on its way back.
 //!
 //! Invariants:
-//! - They travel as exact `f32`, so where a pipeline is cut cannot change a bit.
+//! - They travel exactly, so where a pipeline is cut cannot change a bit. If the engine has rounded them to bfloat16, that
+//!   takes half the bytes.
 //! - Something comes back in an evaluation too, so no stage is ever ahead by more than the microbatches in flight.
 
 use std::ops::Range;
@@ -31,9 +32,9 @@ impl Boundary<'_> {
         dealing.deal_on(self.batch, self.place()).await
     }
 
-    /// Sends the values of each of the holder's chunks to the host that has that chunk on the other side.
-    pub async fn send(&self, direction: Direction, by_chunk: Vec<Vec<f32>>) -> Result<(), TrainError> {
-        let mut parts = by_chunk.into_iter().map(|values| Bytes::from_owner(Values(values)));
+    /// Sends the [`pack`]ed values of each of the holder's chunks to the host that has that chunk on the other side.
+    pub async fn send(&self, direction: Direction, by_chunk: Vec<Bytes>) -> Result<(), TrainError> {
+        let mut parts = by_chunk.into_iter();
         let (address, [_, to]) = self.crossing(direction);
         self.partners_in(to).try_for_each(|(rank, chunks)| {
             self.batch.peers.send(rank, address, parts.by_ref().take(chunks.len()).collect())
@@ -52,7 +53,12 @@ impl Boundary<'_> {
         let receive = async |(rank, chunks): (usize, Range<usize>)| {
             let parts = peers.receive(rank, address).await?;
             let expected = chunks.map(|index| layout.chunk(self.microbatch, index).len() * sequence_bytes);
-            if expected.eq(parts.iter().map(Bytes::len)) { Ok(parts) } else { Err(garbled(rank)) }
+            let fits = |(bytes, part): (usize, &Bytes)| [bytes, bytes / 2].contains(&part.len());
+            if expected.len() == parts.len() && expected.zip(&parts).all(fits) {
+                Ok(parts)
+            } else {
+                Err(garbled(rank))
+            }
         };
         let by_chunk = try_join_all(self.partners_in(from).map(receive)).await?.concat();
         self.batch.dealing.iter().try_for_each(|it| it.note_received(self.batch, self.place(), direction))?;
@@ -97,11 +103,53 @@ impl Boundary<'_> {
     }
 }
 
-/// Lends its values to a message without a copy.
-struct Values(Vec<f32>);
+/// Leaves out the low halves of the values if all of those are zero.
+pub(crate) fn pack(values: Vec<f32>) -> Bytes {
+    let are_halves = |run: &[f32]| run.iter().fold(0, |bits, value| bits | value.to_bits()) as u16 == 0;
+    match values.chunks(1024).all(are_halves) {
+        true => {
+            Bytes::from_owner(Values(values.iter().map(|value| (value.to_bits() >> 16) as u16).collect()))
+        }
+        false => Bytes::from_owner(Values(values)),
+    }
+}
 
-impl AsRef<[u8]> for Values {
+/// The `count` values that [`pack`] was given.
+pub(crate) fn unpack(packed: &[u8], count: usize) -> Vec<f32> {
+    if packed.len() == count * size_of::<f32>() {
+        return bytemuck::pod_collect_to_vec(packed);
+    }
+    packed
+        .as_chunks()
+        .0
+        .iter()
+        .map(|&half| f32::from_bits(u32::from(u16::from_ne_bytes(half)) << 16))
+        .collect()
+}
+
+/// Lends its values to a message without a copy.
+struct Values<Value>(Vec<Value>);
+
+impl<Value: bytemuck::Pod> AsRef<[u8]> for Values<Value> {
     fn as_ref(&self) -> &[u8] {
         bytemuck::cast_slice(&self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_come_back_exactly_and_take_half_the_bytes_only_if_all_are_bfloat16() {
+        for (last, bytes_each) in
+            [(-0.0, 2), (f32::INFINITY, 2), (1.0 + f32::EPSILON, 4), (f32::from_bits(1 << 15), 4)]
+        {
+            let values = Vec::from_iter((0..3000).map(|it| (it % 200) as f32 - 99.5).chain([last]));
+            let packed = pack(values.clone());
+            assert_eq!(packed.len(), bytes_each * values.len());
+            let bits = |values: &[f32]| Vec::from_iter(values.iter().map(|value| value.to_bits()));
+            assert_eq!(bits(&unpack(&packed, values.len())), bits(&values));
+        }
     }
 }

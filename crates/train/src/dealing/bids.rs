@@ -15,6 +15,8 @@ const HELD_WEIGHT: f64 = 0.3;
 /// A host may use this part of its load limit at once. It gets the rest in step with the microbatches, since a
 /// pipeline whose fast hosts all stop before the end runs at the pace of its slowest layer twice.
 const UNPACED_SHARE: f64 = 0.15;
+/// A host's speed is that of about so many visits.
+const PACE_VISITS: f64 = 6.0;
 /// The weight of the newest transfer in the estimate of a link.
 const LINK_SMOOTHING: f64 = 0.3;
 
@@ -43,8 +45,7 @@ impl Bid {
 pub(crate) struct Standing {
     /// Its rows above the load limit in earlier steps, less those that it has been spared since.
     pub(super) excess_rows: f64,
-    /// With all of its threads at work.
-    pub seconds_per_mac: Option<f64>,
+    pub pace: Pace,
     /// By rank.
     pub(super) links: BTreeMap<usize, Link>,
 }
@@ -53,6 +54,28 @@ impl Standing {
     /// Takes in the `rows` that this host has put through experts in a step, and its limit in that step.
     pub fn note_step(&mut self, rows: u64, rows_max: f64) {
         self.excess_rows = (self.excess_rows + rows as f64 - rows_max).max(0.0);
+    }
+}
+
+/// The work of a host's last few visits, and how long that took by the clock with all of its threads. What a shared
+/// machine gives it changes within minutes.
+#[derive(Default)]
+pub(crate) struct Pace {
+    pub seconds: f64,
+    pub macs: f64,
+}
+
+impl Pace {
+    /// Takes in the work since the last call, where a visit has `visit_macs`.
+    pub(super) fn observe(&mut self, seconds: f64, macs: f64, visit_macs: f64) {
+        if seconds > 0.0 {
+            let kept = (1.0 - macs / (PACE_VISITS * visit_macs)).max(0.0);
+            *self = Self { seconds: kept * self.seconds + seconds, macs: kept * self.macs + macs };
+        }
+    }
+
+    pub(super) fn seconds_per_mac(&self) -> Option<f64> {
+        (self.macs > 0.0).then(|| self.seconds / self.macs)
     }
 }
 
@@ -117,7 +140,6 @@ pub(super) struct Workload {
     /// By span and microbatch, with their multiply-adds.
     held: BTreeMap<(usize, usize), (f64, Leg)>,
     taken: u64,
-    finished_macs: f64,
     /// Those of a visit that has not been routed are an estimate.
     pub rows: f64,
     rows_max: f64,
@@ -127,14 +149,7 @@ pub(super) struct Workload {
 impl Workload {
     /// For a host that starts with `excess_rows`.
     pub fn new(excess_rows: f64, rows_max: f64, microbatches: usize) -> Self {
-        Self {
-            held: BTreeMap::new(),
-            taken: 0,
-            finished_macs: 0.0,
-            rows: excess_rows,
-            rows_max,
-            microbatches,
-        }
+        Self { held: BTreeMap::new(), taken: 0, rows: excess_rows, rows_max, microbatches }
     }
 
     /// The host has memory for `room` visits to the span.
@@ -161,17 +176,11 @@ impl Workload {
         (self.taken, self.rows) = (self.taken + 1, self.rows + size.rows);
     }
 
-    pub fn advance(&mut self, visit: (usize, usize), leg: Leg) {
-        self.held.entry(visit).and_modify(|held| held.1 = leg);
-    }
-
-    pub fn finish(&mut self, visit: (usize, usize)) {
-        self.finished_macs += self.held.remove(&visit).map_or(0.0, |(macs, _)| macs);
-    }
-
-    /// The multiply-adds of as many whole visits as the host has done the work of.
-    pub fn done_macs(&self) -> f64 {
-        self.finished_macs + self.held.values().map(|(macs, leg)| macs * leg.shares()[0]).sum::<f64>()
+    /// Moves a visit on, or ends it. Returns the multiply-adds of its last leg, and all of its own.
+    pub fn advance(&mut self, visit: (usize, usize), next: Option<Leg>) -> [f64; 2] {
+        let Some((macs, last)) = self.held.remove(&visit) else { return [0.0; 2] };
+        self.held.extend(next.map(|leg| (visit, (macs, leg))));
+        [macs * (next.map_or(1.0, |leg| leg.shares()[0]) - last.shares()[0]), macs]
     }
 }
 
@@ -191,7 +200,7 @@ mod tests {
                 |&host: &usize| hosts[host].bid((0, microbatch), SIZE, 99, 1.0 / speeds[host]).rank(0.0);
             let best = (0..hosts.len()).min_by_key(rank).unwrap();
             hosts[best].take((0, microbatch), SIZE);
-            hosts.iter_mut().for_each(|host| host.finish((0, microbatch.wrapping_sub(40))));
+            hosts.iter_mut().for_each(|host| _ = host.advance((0, microbatch.wrapping_sub(40)), None));
         }
         standings
             .iter_mut()
@@ -214,6 +223,13 @@ mod tests {
         let (speeds, mut standings) = ([8.0, 1.0, 1.0], <[Standing; 3]>::default());
         let of_the_fastest: u64 = (0..120).map(|_| deal(&speeds, &mut standings, 1)[0]).sum();
         assert!((40..=50).contains(&of_the_fastest), "{of_the_fastest}");
+    }
+
+    #[test]
+    fn a_host_that_slows_down_says_so_within_a_few_visits() {
+        let mut pace = Pace::default();
+        [1.0; 200].into_iter().chain([2.5; 8]).for_each(|seconds| pace.observe(seconds, 1.0, 1.0));
+        assert!(pace.seconds_per_mac() > Some(2.0));
     }
 
     #[test]

@@ -57,9 +57,6 @@ pub(crate) struct Dealing {
     /// The microbatches that are in flight from the start.
     opening: usize,
     standing: Arc<Mutex<Standing>>,
-    /// As the pass began: the host's guess of its speed, and its reading of [`busy_s`].
-    seconds_per_mac: f64,
-    busy_before_s: f64,
     state: Mutex<State>,
     /// By rank.
     requests_sent: Mutex<BTreeMap<usize, usize>>,
@@ -81,6 +78,8 @@ struct Span {
 
 struct State {
     workload: Workload,
+    /// [`busy_s`], when the host last measured its pace.
+    busy_s: f64,
     /// By span.
     taken: Vec<usize>,
     /// The ranks from which a microbatch has come to the start of a span, and to which it has gone there.
@@ -122,11 +121,10 @@ impl Dealing {
         let rooms = spans.iter().map(|span| span.replicas.iter().map(|it| it.room).sum());
         let window = rooms.fold(in_flight.min(layout.microbatches), usize::min);
         let rows = layout.tokens() as f64 * rows_per_token(context, 0..context.model().moe_layers());
-        let ordinary =
-            FLOP_PER_MAC / MachineSpeeds::ORDINARY.thread_flop_per_s / context.pool.threads() as f64;
-        let Standing { excess_rows, seconds_per_mac, .. } = *standing.lock();
+        let excess_rows = standing.lock().excess_rows;
         let state = State {
             workload: Workload::new(excess_rows, rows_max(context, rows), layout.microbatches),
+            busy_s: busy_s(context),
             taken: vec![0; spans.len()],
             senders: BTreeMap::new(),
             receivers: BTreeMap::new(),
@@ -140,8 +138,6 @@ impl Dealing {
             spans,
             window,
             standing,
-            seconds_per_mac: seconds_per_mac.unwrap_or(ordinary),
-            busy_before_s: busy_s(context),
             state: Mutex::new(state),
             requests_sent: Mutex::default(),
         }
@@ -177,8 +173,6 @@ impl Dealing {
         try_join_all(Vec::from_iter(self.own_spans().map(serve))).await?;
         if batch.is_training {
             batch.context.pool.progress.finish();
-            let measured = self.measured_seconds_per_mac(batch.context, &self.state.lock().workload, 0.0);
-            self.standing.lock().seconds_per_mac = Some(measured);
         }
         Ok(())
     }
@@ -219,7 +213,7 @@ impl Dealing {
         };
         let on_the_way_down = async {
             let _ = answered.await;
-            self.leave(span, number);
+            self.advance(batch.context, (span, number), None);
             begin(number + self.window, batch.layout.microbatches).await
         };
         futures::try_join!(batch.lot.run(batch, microbatch, share), on_the_way_up, on_the_way_down).map(drop)
@@ -271,12 +265,14 @@ impl Dealing {
         Size { macs, rows: if batch.is_training { rows } else { 0.0 } }
     }
 
-    /// The guess with which the pass began counts as a measurement of `guess_macs`.
-    fn measured_seconds_per_mac(&self, context: &Context, workload: &Workload, guess_macs: f64) -> f64 {
-        let (seconds, macs) = (busy_s(context) - self.busy_before_s, workload.done_macs());
-        match seconds > 0.0 && macs > 0.0 {
-            true => (seconds + self.seconds_per_mac * guess_macs) / (macs + guess_macs),
-            false => self.seconds_per_mac,
+    /// Moves a visit on to its `next` leg, or frees its room.
+    fn advance(&self, context: &Context, visit: (usize, usize), next: Option<Leg>) {
+        let state = &mut *self.state.lock();
+        state.on_forwarded.remove(&visit);
+        let [macs, visit_macs] = state.workload.advance(visit, next);
+        if macs > 0.0 {
+            let before_s = std::mem::replace(&mut state.busy_s, busy_s(context));
+            self.standing.lock().pace.observe(state.busy_s - before_s, macs, visit_macs);
         }
     }
 
@@ -285,9 +281,10 @@ impl Dealing {
         let span = self.spans.binary_search_by_key(&layer, |span| span.layers.start).ok()?;
         let room = self.spans[span].replicas[self.spans[span].position?].room;
         let size = (microbatch < batch.layout.microbatches).then(|| self.size(batch, span, microbatch))?;
-        let workload = &self.state.lock().workload;
-        let speed = self.measured_seconds_per_mac(batch.context, workload, size.macs);
-        Some(workload.bid((span, microbatch), size, room, speed))
+        let ordinary =
+            FLOP_PER_MAC / MachineSpeeds::ORDINARY.thread_flop_per_s / batch.context.pool.threads() as f64;
+        let seconds_per_mac = self.standing.lock().pace.seconds_per_mac().unwrap_or(ordinary);
+        Some(self.state.lock().workload.bid((span, microbatch), size, room, seconds_per_mac))
     }
 
     fn take(
@@ -312,13 +309,6 @@ impl Dealing {
             told.try_for_each(|rank| self.request(batch, rank, &Request::Holds(at)))?;
         }
         Ok(())
-    }
-
-    /// Frees a visit's room.
-    fn leave(&self, span: usize, microbatch: usize) {
-        let state = &mut *self.state.lock();
-        state.workload.finish((span, microbatch));
-        state.on_forwarded.remove(&(span, microbatch));
     }
 
     /// The replica through which the partition's progress reaches this microbatch.
@@ -359,8 +349,7 @@ impl Dealing {
     /// Call it when a microbatch's hidden states have been sent across the start of a span. It times their way.
     pub async fn note_sent(&self, batch: &Batch<'_>, at: Place) -> Result<(), TrainError> {
         let (visit, to, sent) = (self.visit_below(batch, at), self.partner(at, false), Instant::now());
-        self.state.lock().workload.advance(visit, Leg::Away);
-        self.state.lock().on_forwarded.remove(&visit);
+        self.advance(batch.context, visit, Some(Leg::Away));
         batch.peers.receive(to, Address::Arrived(at)).await?;
         self.standing.lock().links.entry(to).or_default().note_arrival(sent, Instant::now());
         Ok(())
@@ -373,7 +362,7 @@ impl Dealing {
                 return batch.peers.send(self.partner(at, true), Address::Arrived(at), Vec::new());
             }
             Direction::Backward => {
-                self.state.lock().workload.advance(self.visit_below(batch, at), Leg::Backward)
+                self.advance(batch.context, self.visit_below(batch, at), Some(Leg::Backward))
             }
         }
         Ok(())

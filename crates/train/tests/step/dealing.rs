@@ -80,14 +80,17 @@ async fn with_a_greedy_host(keys: &[&str], greedy: usize) -> Cluster {
     let keys =
         [&[WHOLE, "model.layers=3", "model.expert_width=200", "steps=6"][..], &SMALL_MICROBATCHES, keys];
     let cluster = start(&Fixture::new(&keys.concat()), 10, 0).await;
-    cluster.trainers[greedy].standing.lock().seconds_per_mac = Some(1e-14);
+    let mut standing = cluster.trainers[greedy].standing.lock();
+    (standing.pace.seconds, standing.pace.macs) = (1e-14, 1.0);
+    drop(standing);
     cluster
 }
 
 #[tokio::test]
 async fn a_fast_replica_takes_more_but_stops_at_the_load_limit() {
     for keys in ["balance.capacity_factor=inf", "balance.controller='none'"] {
-        let (mut cluster, mut rows) = (with_a_greedy_host(&[keys, "parallelism.microbatches_in_flight=4"], 4).await, [0; 10]);
+        let (mut cluster, mut rows) =
+            (with_a_greedy_host(&[keys, "parallelism.microbatches_in_flight=4"], 4).await, [0; 10]);
         for _ in 0..6 {
             for LayerRecord { host_load, .. } in cluster.step().await.unwrap().record.layers {
                 rows.iter_mut().zip(host_load.values()).for_each(|(sum, rows)| *sum += rows);
