@@ -47,6 +47,27 @@ fn a_pipeline_shows_its_progress_survives_a_loss_and_is_verified_by_several_host
 }
 
 #[test]
+fn replicas_of_whole_layers_survive_a_loss_and_are_verified() {
+    let (workspace, model) = (Workspace::new(), format!("{MODEL} --set model.layers=2 --set steps=12"));
+    let mut hosts = pool_with(&workspace, "");
+    workspace.ask(&format!(
+        "submit job.toml --no-wait --id whole --hosts 4 {model} --set parallelism.whole_layers=true"
+    ));
+    workspace.await_status("whole", "a saved step", |it| it["saved_step"] != 0);
+    drop(hosts.remove(1));
+    workspace.await_status("whole", "the job to be done", |it| it["state"] == "done");
+
+    let records = workspace.run("steps whole --dir pool");
+    assert_eq!(digests(&records), workspace.solo_digests(&model));
+    let loads = records[0]["layers"][0]["host_load"].as_object().unwrap();
+    assert!((2..4).contains(&loads.values().filter(|&load| load != 0).count()), "{loads:?}");
+
+    wait_until("the copies to be back", || workspace.ask("status whole")["copies"]["files_short"] == 0);
+    let verified = workspace.ask("verify whole");
+    assert_eq!((&verified["problems"], &verified["recomputed"]), (&json!([]), &json!(true)), "{verified}");
+}
+
+#[test]
 fn a_ramp_is_planned_for_its_largest_size() {
     let workspace = Workspace::new();
     let run = "run job.toml --dry-run --hosts 32 --threads 4 --link-mb-per-s 250 --set steps=10000 \

@@ -19,7 +19,9 @@ impl Units {
 
     /// Moves a bucket's lists to those that are `sealed`.
     pub(super) fn seal(&mut self, bucket: Bucket, sealed: &mut Self) {
-        sealed.0.extend(self.0.extract_if(.., |&(index, _), _| index == bucket.index()));
+        let mut lists = self.0.split_off(&(bucket.index(), 0));
+        self.0.append(&mut lists.split_off(&(bucket.index() + 1, 0)));
+        sealed.0.append(&mut lists);
     }
 
     /// Fails unless the lists of `all` hosts have each of so many `microbatches` exactly once, for every bucket and layer.
