@@ -26,14 +26,14 @@ pub(crate) use loaded::{LoadedExpert, LoadedModel, Stages};
 pub(crate) use sums::PackedSum;
 
 use self::loaded::LoadedStage;
-use self::tree::{Edge, LEVELS, Routes};
+use self::tree::{Edge, LEVELS, Routes, replicas_by_chunk};
 use packed::{add_packed_gradient, pack_gradient};
 
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::{TaskError, garbled};
 use crate::exec::{Address, Peers, Phase, Priority, Task, TreeEdge, URGENT};
-use trimtab_job::placement::Bucket;
+use trimtab_job::placement::{Bucket, Holders};
 
 /// No host can compute until the first stage and the first experts have arrived, so each of them has the links to itself.
 const URGENT_BUCKETS: usize = 2;
@@ -61,6 +61,22 @@ impl Replicas {
     pub fn new(context: &Context) -> Self {
         let routes = context.chunks.buckets().map(|bucket| Routes::new(context, bucket)).collect();
         Self { routes, copies: Mutex::default() }
+    }
+
+    /// After the cuts have moved from where the `earlier` holders had them, leaves its `successor` the copies that no host
+    /// lacks which now needs them. All hosts decide alike, so those chunks go on travelling as differences.
+    pub fn hand_over(self, context: &Context, earlier: &Holders, successor: &Self) {
+        let (mut copies, mut kept) = (self.copies.into_inner(), successor.copies.lock());
+        for (bucket, routes) in context.chunks.buckets().zip(&successor.routes) {
+            let [before, after] =
+                [earlier, &context.holders].map(|it| replicas_by_chunk(context, it, bucket));
+            for &chunk in routes.held.iter().chain(&routes.only_owned) {
+                let (had_it, owner) = (before(chunk), context.placement.owners[chunk as usize] as usize);
+                if after(chunk).iter().all(|rank| *rank == owner || had_it.contains(rank)) {
+                    kept.extend(copies.remove_entry(&chunk));
+                }
+            }
+        }
     }
 
     /// The hosts that this one trades weights and gradients with.

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use trimtab_job::placement::Bucket;
+use trimtab_job::placement::{Bucket, Holders};
 
 use crate::context::Context;
 
@@ -43,13 +43,11 @@ impl Routes {
     pub fn new(context: &Context, bucket: Bucket) -> Self {
         let (placement, chunks) = (&context.placement, context.chunks.of_bucket(bucket));
         let machine = |rank: usize| placement.hosts[rank].machine;
-        let of_stage = match bucket {
-            Bucket::Stage(stage) => {
-                context.holders.of_stage(stage).into_iter().map(|it| it as usize).collect()
-            }
-            Bucket::Experts(_) => Vec::new(),
+        let replicas_of = replicas_by_chunk(context, &context.holders, bucket);
+        let holds_stage = match bucket {
+            Bucket::Stage(stage) => context.holders.of_stage(stage).contains(&(context.rank as u32)),
+            Bucket::Experts(_) => false,
         };
-        let holds_stage = of_stage.contains(&context.rank);
 
         let (mut held, mut only_owned) = (Vec::new(), Vec::new());
         let mut by_peer: [[BTreeMap<usize, Vec<u32>>; LEVELS]; 2] = Default::default();
@@ -64,10 +62,7 @@ impl Routes {
                 continue;
             }
             if is_held { &mut held } else { &mut only_owned }.push(chunk);
-            let mut members = match bucket {
-                Bucket::Stage(_) => of_stage.clone(),
-                Bucket::Experts(layer) => context.holders.replicas_of_expert(layer, index),
-            };
+            let mut members = replicas_of(chunk);
             if !members.contains(&owner) {
                 members.push(owner);
             }
@@ -84,6 +79,23 @@ impl Routes {
 
     pub fn peers(&self) -> impl Iterator<Item = usize> {
         self.parents.iter().chain(&self.children).flatten().map(|edge| edge.peer)
+    }
+}
+
+/// Gives the ranks that have a replica of each of the bucket's chunks.
+pub(super) fn replicas_by_chunk(
+    context: &Context,
+    holders: &Holders,
+    bucket: Bucket,
+) -> impl Fn(u32) -> Vec<usize> {
+    let (first, each) = (context.chunks.of_bucket(bucket).start, context.model().chunks_per_expert());
+    let of_stage = match bucket {
+        Bucket::Stage(stage) => holders.of_stage(stage).into_iter().map(|it| it as usize).collect(),
+        Bucket::Experts(_) => Vec::new(),
+    };
+    move |chunk| match bucket {
+        Bucket::Stage(_) => of_stage.clone(),
+        Bucket::Experts(layer) => holders.replicas_of_expert(layer, (chunk - first) as usize / each),
     }
 }
 

@@ -21,6 +21,7 @@ mod range;
 mod rerouting;
 mod rounding;
 mod same_result;
+mod whole_layers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

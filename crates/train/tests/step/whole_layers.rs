@@ -1,0 +1,89 @@
+//! The replicas of whole layers get their weights cheaply, check each other, and follow the hosts' speeds.
+
+use parking_lot::Mutex;
+
+use super::cross_check::ALWAYS_WRONG;
+use super::*;
+use crate::exec::Address;
+
+fn fixture(keys: &[&str]) -> Fixture {
+    let line =
+        ["parallelism.whole_layers=true", "model.expert_width=200", "parallelism.microbatch_tokens=24"];
+    Fixture::new(&[&line[..], keys].concat())
+}
+
+/// From now on, adds up by sender what `measure` makes of each message to another host.
+fn count(cluster: &mut Cluster, measure: fn(Address, &[Bytes]) -> usize) -> impl Fn() -> Vec<usize> + use<> {
+    let hosts = cluster.trainers.len();
+    let sums = Arc::new(Mutex::new(vec![0; hosts]));
+    for (from, trainer) in cluster.trainers.iter_mut().enumerate() {
+        let sums = sums.clone();
+        trainer.peers.tamper = Some(Arc::new(move |to, address, parts| {
+            sums.lock()[from] += usize::from(to != from) * measure(address, parts);
+        }));
+    }
+    move || std::mem::replace(&mut sums.lock(), vec![0; hosts])
+}
+
+fn weight_bytes(address: Address, parts: &[Bytes]) -> usize {
+    if matches!(address, Address::Weights(_)) { parts.iter().map(Bytes::len).sum() } else { 0 }
+}
+
+#[tokio::test]
+async fn moved_cuts_change_no_bit_and_send_whole_weights_only_of_the_layers_that_have_a_new_host() {
+    // Frozen weights that a replica has already cost next to nothing.
+    for keys in [&[][..], &[LORA]] {
+        let fixture = fixture(&[&["model.layers=6", "steps=3"], keys].concat());
+        let mut cluster = fixture.start(4, 0, None).await;
+        let sent = count(&mut cluster, weight_bytes);
+        let hosts = |cluster: &Cluster| {
+            Vec::from_iter((0..7).map(|layer| cluster.trainers[0].context.hosts_of(layer).to_vec()))
+        };
+        let (first, before) = (cluster.step().await.unwrap().digest(), hosts(&cluster));
+        let whole: usize = sent().iter().sum();
+        for trainer in &mut cluster.trainers {
+            (0..20).for_each(|_| trainer.speeds.observe(&[10, 10, 10, 3], 0.5));
+        }
+        let second = cluster.step().await.unwrap().digest();
+        assert_ne!(hosts(&cluster), before);
+        assert!(keys.is_empty() || sent().iter().sum::<usize>() < whole * 4 / 5);
+        assert_eq!([vec![first, second], cluster.finish().await].concat(), fixture.digests(1).await);
+    }
+}
+
+#[tokio::test]
+async fn a_host_that_is_always_wrong_is_named_however_few_replicas_its_layer_has() {
+    let fixture = fixture(&["model.layers=3"]);
+    for (hosts, faulty) in [(4, 0), (4, 2), (7, 3), (12, 1)] {
+        let mut cluster = fixture.start(hosts, 0, None).await;
+        cluster.check(None, Some((faulty, ALWAYS_WRONG)));
+        let error = cluster.step().await.err();
+        assert!(
+            matches!(error, Some(TrainError::WrongResult { culprit, .. }) if culprit == faulty),
+            "{error:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn enough_replicas_check_each_other_without_sending_experts() {
+    // A sample is a header and an input, and then the weights of its expert.
+    let with_weights =
+        |address, parts: &[Bytes]| usize::from(matches!(address, Address::Sample(_)) && parts.len() > 2);
+    for (hosts, sends_experts) in [(3, true), (12, false)] {
+        let mut cluster = fixture(&["model.layers=3", "checks.one_in=4"]).start(hosts, 0, None).await;
+        let sent = count(&mut cluster, with_weights);
+        cluster.step().await.unwrap();
+        assert_eq!(sent().iter().any(|&samples| samples > 0), sends_experts, "{hosts} hosts");
+    }
+}
+
+#[tokio::test]
+async fn all_hosts_send_about_equal_parts_of_the_weights() {
+    let fixture = fixture(&["model.layers=3", "model.experts=48"]);
+    let mut cluster = fixture.start_on(HostShape::uniform(12, 1, 1), 0, None).await;
+    let sent = count(&mut cluster, weight_bytes);
+    cluster.step().await.unwrap();
+    let sent = sent();
+    assert!(sent.iter().all(|&bytes| 12 * bytes < sent.iter().sum::<usize>() * 5 / 4), "{sent:?}");
+}
