@@ -13,7 +13,7 @@ use std::ops::Range;
 use trimtab_model::ModelDescription;
 
 use super::candidates::PLANNED_LOAD_MAX;
-use super::whole_layers::{Line, Setting, room};
+use super::whole_layers::{Line, Setting};
 use super::{Budget, Chunks, KeptShares, LOAD_MAX, Pipeline, Placement, Replica, Speeds};
 
 pub(super) const DENSE_HOLDERS_MIN: usize = 3;
@@ -56,7 +56,7 @@ pub struct Holders {
     head_stage: usize,
     /// With whole layers, by rank. Otherwise it is empty.
     budgets: Vec<Budget>,
-    in_flight: usize,
+    /// The part of its room that a doubted replica may use.
     checked_room_share: f64,
 }
 
@@ -123,21 +123,10 @@ impl Holders {
             (groups, spans, Vec::new())
         };
         let (experts, head_stage) = (model.experts, model.head_stage);
-        let in_flight = placement.parallelism.memory.microbatches_in_flight;
         let layers = placement.parallelism.whole_layers.iter().flat_map(|it| &it.layers);
         let checked_room_share =
             layers.map(|it| it.microbatch as f64 / it.checked as f64).fold(1.0, f64::min);
-        Some(Self {
-            coordinates,
-            spans,
-            kept,
-            groups,
-            experts,
-            head_stage,
-            budgets,
-            in_flight,
-            checked_room_share,
-        })
+        Some(Self { coordinates, spans, kept, groups, experts, head_stage, budgets, checked_room_share })
     }
 
     /// Takes in the share of its assignments that each layer has kept in a step under these cuts.
@@ -193,7 +182,8 @@ impl Holders {
     pub fn replicas(&self, layer: usize, is_doubted: impl Fn(usize) -> bool) -> Vec<Replica> {
         let Group { ranks, pipeline, .. } = &self.groups[0];
         let replicas = pipeline.parts(layer).iter().map(|part| {
-            let (rank, room) = (ranks[part.positions.start] as usize, room(self.in_flight, part.tokens));
+            let rank = ranks[part.positions.start] as usize;
+            let room = self.budgets[rank].rooms[&layer];
             let checked_room = || ((room as f64 * self.checked_room_share) as usize).max(1);
             Replica { rank, share: part.tokens, room: if is_doubted(rank) { checked_room() } else { room } }
         });

@@ -8,6 +8,7 @@
 //! - A host has room for its part of the microbatches in flight, in each of its layers, even if it must recompute them all.
 //!   Its other memory goes to whatever saves the most time; see [`Budget`].
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -18,8 +19,10 @@ use super::memory::PLANNED_SHARE;
 use super::pipeline::{SLIVER, costs_of};
 use super::{HostShape, KeptShares, Pipeline};
 
-/// A replica has room for this much more than its share of the microbatches in flight, so that dealing has a choice.
-const ROOM_OVER_SHARE: f64 = 1.1;
+/// Beyond their shares, a layer's replicas together want the room of so many hosts. They can then do without one that slows
+/// down, and the layer can pass work on to its neighbours. Where they are very few, each wants only a part of its own.
+const EXTRA_ROOM_HOSTS: f64 = 1.6;
+const EXTRA_ROOM_MAX: f64 = 0.35;
 /// What the last layer usually holds of the microbatches in flight. The first holds them all.
 const HELD_AT_THE_END: f64 = 0.2;
 /// The halvings that find the slowest host's time, between that of perfect cuts and this many times as much.
@@ -80,6 +83,8 @@ pub struct Replica {
 /// What a host does with the memory that it could do without.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Budget {
+    /// By layer, its [`Replica::room`].
+    pub rooms: BTreeMap<usize, usize>,
     /// The layers whose experts it arranges for each use.
     pub unloaded_layers: Vec<usize>,
     /// For the gradients of weights that wait for an idle thread.
@@ -109,9 +114,9 @@ pub(super) struct Line {
     pub least_bytes: Vec<u64>,
 }
 
-/// The most microbatches that a replica with this share may hold.
-pub(super) fn room(in_flight: usize, share: f64) -> usize {
-    in_flight.min((in_flight as f64 * share * ROOM_OVER_SHARE).ceil() as usize + 1)
+/// The microbatches for which a replica with this share must have room.
+fn least_room(in_flight: usize, share: f64) -> usize {
+    in_flight.min((in_flight as f64 * share).ceil() as usize + 1)
 }
 
 impl Setting<'_> {
@@ -140,7 +145,7 @@ impl Setting<'_> {
             for part in pipeline.parts(layer) {
                 let at = part.positions.start;
                 least_bytes[at] +=
-                    bytes.replica + room(self.in_flight, part.tokens) as u64 * bytes.microbatch;
+                    bytes.replica + least_room(self.in_flight, part.tokens) as u64 * bytes.microbatch;
                 least_bytes[at] += bytes.scratch.saturating_sub(scratch_bytes[at]);
                 scratch_bytes[at] = scratch_bytes[at].max(bytes.scratch);
             }
@@ -169,36 +174,55 @@ impl Setting<'_> {
 
     /// Spends what the host at `position` has left, first on what saves the most time for each byte.
     pub fn budget(self, line: &Line, position: usize) -> Budget {
+        let (layers, mut shares) = (&self.plan.layers, Vec::from_iter(line.pipeline.shares_at(position)));
         let mut left = self.planned_bytes(position).saturating_sub(line.least_bytes[position]);
-        let mut shares = Vec::from_iter(line.pipeline.shares_at(position));
         shares.sort_by(|a, b| b.1.total_cmp(&a.1));
-        let [usual_stored, most_stored] = self.held_bytes(line, position, |it| it.stored);
         let mut unloaded_layers = Vec::new();
-        for (place, &(layer, _)) in shares.iter().enumerate() {
-            let (bytes, better) = (self.plan.layers[layer].loaded, self.plan.postponed_bytes + usual_stored);
-            match bytes == 0 || left >= bytes + if place == 0 { 0 } else { better } {
-                true => left -= bytes,
-                false => unloaded_layers.push(layer),
-            }
+        let mut load = |layer: usize, left: &mut u64, reserved: u64| match layers[layer].loaded {
+            0 => {}
+            bytes if *left >= bytes + reserved => *left -= bytes,
+            _ => unloaded_layers.push(layer),
+        };
+        load(shares[0].0, &mut left, 0);
+
+        let replicas = line.pipeline.parts(shares[0].0).len() as f64;
+        let wanted = EXTRA_ROOM_MAX.min(EXTRA_ROOM_HOSTS / replicas)
+            * self.in_flight as f64
+            * shares.iter().map(|it| it.1).sum::<f64>();
+        let extra = (wanted as u64).min(left / shares.iter().map(|it| layers[it.0].microbatch).sum::<u64>());
+        let mut rooms = BTreeMap::new();
+        for &(layer, share) in &shares {
+            let least = least_room(self.in_flight, share);
+            let room = self.in_flight.min(least + extra as usize);
+            left -= (room - least) as u64 * layers[layer].microbatch;
+            rooms.insert(layer, room);
         }
+
         let postponed_bytes = left.min(self.plan.postponed_bytes);
+        left -= postponed_bytes;
+        let usual_stored = self.usual_bytes(line, position, |it| it.stored) as u64;
+        shares[1..].iter().for_each(|&(layer, _)| load(layer, &mut left, usual_stored));
         Budget {
+            activation_bytes: self.most_bytes(&rooms, |it| it.microbatch) + left,
+            stored_bytes: self.most_bytes(&rooms, |it| it.stored).min(left),
+            rooms,
             unloaded_layers,
             postponed_bytes,
-            activation_bytes: self.held_bytes(line, position, |it| it.microbatch)[1]
-                + (left - postponed_bytes),
-            stored_bytes: most_stored.min(left - postponed_bytes),
         }
     }
 
-    /// The sum of `bytes` over the microbatches that the host at `position` usually holds, and over the most that it may.
-    pub fn held_bytes(self, line: &Line, position: usize, bytes: fn(&LayerBytes) -> u64) -> [u64; 2] {
-        line.pipeline.shares_at(position).fold([0; 2], |[usual, most], (layer, share)| {
-            let height = layer as f64 / self.model.moe_layers() as f64;
-            let room_bytes = room(self.in_flight, share) as u64 * bytes(&self.plan.layers[layer]);
-            let usual_share = (1.0 - (1.0 - HELD_AT_THE_END) * height) / ROOM_OVER_SHARE;
-            [usual + (room_bytes as f64 * usual_share) as u64, most + room_bytes]
-        })
+    /// The sum of `bytes` over the microbatches that the host at `position` holds in the middle of a step.
+    pub fn usual_bytes(self, line: &Line, position: usize, bytes: fn(&LayerBytes) -> u64) -> f64 {
+        let of_layer = |(layer, share): (usize, f64)| {
+            let held = 1.0 - (1.0 - HELD_AT_THE_END) * layer as f64 / self.model.moe_layers() as f64;
+            self.in_flight as f64 * share * held * bytes(&self.plan.layers[layer]) as f64
+        };
+        line.pipeline.shares_at(position).map(of_layer).sum()
+    }
+
+    /// The same if all of its `rooms` are full.
+    pub fn most_bytes(self, rooms: &BTreeMap<usize, usize>, bytes: fn(&LayerBytes) -> u64) -> u64 {
+        rooms.iter().map(|(&layer, &room)| room as u64 * bytes(&self.plan.layers[layer])).sum()
     }
 
     pub fn planned_bytes(self, position: usize) -> u64 {
@@ -273,7 +297,7 @@ impl Walk<'_> {
             scratch = scratch.max(needs.scratch);
             let by_memory = match (bytes / needs.microbatch as f64).floor() {
                 held if held >= in_flight as f64 => 1.0,
-                held => (held - 1.0) / (in_flight as f64 * ROOM_OVER_SHARE) - ROUNDING,
+                held => (held - 1.0) / in_flight as f64 - ROUNDING,
             };
             let by_rows = if self.rows[layer] > 0.0 { rows_left / self.rows[layer] + ROUNDING } else { 1.0 };
             let (by_work, sliver) = (work_left / cost, self.sliver_time * self.speeds[host] / cost);
@@ -284,7 +308,7 @@ impl Walk<'_> {
             }
             (place, work_left) = ((layer + 1) as f64, work_left - rest * cost);
             rows_left -= rest * self.rows[layer];
-            bytes -= (room(in_flight, rest) as u64 * needs.microbatch) as f64;
+            bytes -= (least_room(in_flight, rest) as u64 * needs.microbatch) as f64;
         }
         place
     }

@@ -55,9 +55,9 @@ impl CostModel<'_> {
             let line = setting.line(&speeds, &kept, load_max)?;
             let (work, sent) = self.work_of_line(setting, &line, &links);
             let planned = |position| {
-                let most = setting.held_bytes(&line, position, |it| it.microbatch + it.stored + it.kept)[1];
-                let unused_bytes = setting.budget(&line, position).activation_bytes.saturating_sub(most);
-                setting.planned_bytes(position) - unused_bytes
+                let budget = setting.budget(&line, position);
+                let most_bytes = setting.most_bytes(&budget.rooms, |it| it.microbatch + it.stored + it.kept);
+                setting.planned_bytes(position) - budget.activation_bytes.saturating_sub(most_bytes)
             };
             let memory_bytes = (0..hosts.len()).map(planned).max()?;
             Some((
@@ -119,7 +119,7 @@ impl CostModel<'_> {
             let (budget, mut own_macs) = (setting.budget(line, position), 0.0);
             let [least, stored, kept] =
                 [|it: &LayerBytes| it.microbatch, |it: &LayerBytes| it.stored, |it: &LayerBytes| it.kept]
-                    .map(|bytes| setting.held_bytes(line, position, bytes)[0] as f64);
+                    .map(|bytes| setting.usual_bytes(line, position, bytes));
             let stored_bytes = stored.min(budget.stored_bytes as f64);
             let recomputed = match job.spec.parallelism.recompute {
                 Some(true) => 1.0,
