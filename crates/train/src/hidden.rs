@@ -36,6 +36,11 @@ impl Boundary<'_> {
     pub async fn send(&self, direction: Direction, by_chunk: Vec<Bytes>) -> Result<(), TrainError> {
         let mut parts = by_chunk.into_iter();
         let (address, [_, to]) = self.crossing(direction);
+        if let (Some(dealing), Direction::Backward, true) =
+            (&self.batch.dealing, direction, self.batch.is_training)
+        {
+            self.batch.credits.take(self.batch, dealing.partner(self.place(), true), self.layer).await?;
+        }
         self.partners_in(to).try_for_each(|(rank, chunks)| {
             self.batch.peers.send(rank, address, parts.by_ref().take(chunks.len()).collect())
         })?;
@@ -63,6 +68,12 @@ impl Boundary<'_> {
         let by_chunk = try_join_all(self.partners_in(from).map(receive)).await?.concat();
         self.batch.dealing.iter().try_for_each(|it| it.note_received(self.batch, self.place(), direction))?;
         Ok(by_chunk)
+    }
+
+    /// Call it when the gradient from above has passed the layers below.
+    pub fn note_used(&self) -> Result<(), TrainError> {
+        let Some(dealing) = &self.batch.dealing else { return Ok(()) };
+        self.batch.credits.give(self.batch, dealing.partner(self.place(), false), self.layer)
     }
 
     /// In an evaluation, tells the hosts below that the head has scored the holder's chunks.

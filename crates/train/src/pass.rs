@@ -115,6 +115,7 @@ impl Trainer {
                 turns,
                 empty,
             ),
+            credits: Default::default(),
             carried,
             samplings,
         };
@@ -178,7 +179,7 @@ impl Trainer {
             lot.end(batch);
             // Those that were given up have not passed every bucket.
             passes.iter().for_each(Semaphore::close);
-            Ok(())
+            batch.credits.settle(batch).await
         };
 
         let buckets = context.chunks.buckets().rev().filter(|_| batch.is_training);

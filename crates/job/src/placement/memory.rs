@@ -13,7 +13,7 @@ use super::group_shape::{GroupShape, Holding};
 use super::owners::StateSizes;
 use super::saving::packed_gradient_bytes;
 use super::stragglers::{LIMITED_TOKEN_SHARE, TOKEN_SHARE_MAX};
-use super::whole_layers::LayerBytes;
+use super::whole_layers::{LayerBytes, WAITING_GRADIENTS};
 use super::{MemoryPlan, SavePlan, WholeLayers};
 use crate::{BatchLayout, Job};
 
@@ -46,7 +46,7 @@ const STRETCH_USUAL_MAX: f64 = 1.05;
 /// half of the hosts idle.
 const PIPELINE_IN_FLIGHT: [f64; 13] = [5.0, 4.4, 3.9, 3.4, 3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.7, 0.5];
 /// Those whose rows a replica of whole layers is working on. Its experts go first, so few wait for them.
-const WHOLE_MICROBATCHES_AT_WORK: u64 = 3;
+const WHOLE_MICROBATCHES_AT_WORK: u64 = 2;
 const F32_BYTES: u64 = size_of::<f32>() as u64;
 const SUM_BYTES: u64 = size_of::<i32>() as u64;
 
@@ -338,8 +338,10 @@ impl<'a> MemoryModel<'a> {
         // The update has the memory of the sums, of which a host has at least those of the smallest layer.
         let sums_bytes = (0..=head).map(|layer| layers[layer].replica / 2).min().unwrap_or(0);
         let waiting_bytes = owner.save_bytes + 2 * unsettled_bytes_max(model) as u64;
+        let gradients = (WAITING_GRADIENTS + hosts / head).min(layout.microbatches) as u64;
         // The owned gradients arrive while the line drains, and so take over the memory of its activations.
         let pass_bytes = WHOLE_MICROBATCHES_AT_WORK * tokens * self.working_bytes_per_token()
+            + gradients * tokens * (F32_BYTES * hidden + row_bytes)
             + waiting_bytes.max(owner.weights * SUM_BYTES / 2);
         WholeLayers {
             host_bytes: owner.lasting_bytes

@@ -49,7 +49,7 @@ pub use saving::{ROLLBACK_STEPS_MAX, SavePlan, stable_disk_bytes};
 pub use schedule::{Done, LOAD_MAX, Schedule, TokenHolder, TokenHolders};
 pub use step_time::{MachineSpeeds, StepWork};
 pub use stragglers::Speeds;
-pub use whole_layers::{Budget, Replica, WholeLayers};
+pub use whole_layers::{Budget, Replica, WAITING_GRADIENTS, WholeLayers};
 
 /// The first protocol whose hosts can hold whole layers.
 pub const WHOLE_LAYERS_PROTOCOL: u32 = 16;

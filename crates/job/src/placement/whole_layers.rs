@@ -19,6 +19,9 @@ use super::memory::PLANNED_SHARE;
 use super::pipeline::{SLIVER, costs_of};
 use super::{HostShape, KeptShares, Pipeline};
 
+/// The replicas of a layer send one host no more gradients than about so many, or one each, until it has used some.
+pub const WAITING_GRADIENTS: usize = 10;
+
 /// Beyond their shares, a layer's replicas together want the room of so many hosts. They can then do without one that slows
 /// down, and the layer can pass work on to its neighbours. Where they are very few, each wants only a part of its own.
 const EXTRA_ROOM_HOSTS: f64 = 1.6;

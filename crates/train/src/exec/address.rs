@@ -101,6 +101,11 @@ pub(crate) enum Address {
     HiddenGradients(Place),
     /// The receiver of the hidden states has them.
     Arrived(Place),
+    /// The sender has used so many gradients from the receiver's `layer`, and one more.
+    Credit {
+        layer: usize,
+        number: usize,
+    },
     /// Whatever a replica of whole layers is sent unasked.
     Request {
         number: usize,
@@ -157,6 +162,7 @@ impl Address {
             Self::Request { number } => (46, [number, 0, 0]),
             Self::Bid { at, attempt } => (47, within(at, attempt)),
             Self::Closed { span } => (48, [span, 0, 0]),
+            Self::Credit { layer, number } => (60, [layer, number, 0]),
             Self::CarriedSums { part, bucket } => (19, [part, bucket, 0]),
             Self::CarriedLedger { part } => (40, [part, 0, 0]),
             Self::Delivery { number, round } => (41, [number, round, 0]),

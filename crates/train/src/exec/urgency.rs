@@ -33,6 +33,7 @@ impl Address {
             | Self::Request { .. }
             | Self::Bid { .. }
             | Self::Closed { .. }
+            | Self::Credit { .. }
             | Self::UpdateResult { .. }
             | Self::SampleSettled { .. } => return Priority::Control,
             Self::CarriedLedger { .. } => (0, 0),

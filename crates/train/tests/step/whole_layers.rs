@@ -1,6 +1,12 @@
 //! The replicas of whole layers get their weights cheaply, check each other, and follow the hosts' speeds.
 
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+
 use parking_lot::Mutex;
+use tokio::time::Instant;
+use trimtab_job::placement::WAITING_GRADIENTS;
 
 use super::cross_check::ALWAYS_WRONG;
 use super::*;
@@ -86,4 +92,41 @@ async fn all_hosts_send_about_equal_parts_of_the_weights() {
     cluster.step().await.unwrap();
     let sent = sent();
     assert!(sent.iter().all(|&bytes| 12 * bytes < sent.iter().sum::<usize>() * 5 / 4), "{sent:?}");
+}
+
+/// The head's host stands still until the first host holds the whole window, and then that one does.
+#[tokio::test(start_paused = true)]
+async fn a_host_that_stands_still_gets_only_a_few_of_its_gradients() {
+    let keys = ["model.layers=3", "steps=1", "parallelism.microbatches_in_flight=30"];
+    let fixture =
+        fixture(&[&keys[..], &["balance.controller='none'", "balance.capacity_factor=inf"]].concat());
+    let mut cluster = fixture.start(3, 0, None).await;
+    let (sent, began) = (Arc::new(Mutex::new([0; 2])), Instant::now());
+    for trainer in &mut cluster.trainers {
+        let (sent, from) = (sent.clone(), trainer.context.rank);
+        trainer.peers.tamper = Some(Arc::new(move |to, address, _| match address {
+            Address::Hidden(_) if [from, to] == [0, 1] => sent.lock()[0] += 1,
+            Address::HiddenGradients(_) if [from, to] == [1, 0] => sent.lock()[1] += 1,
+            _ => {}
+        }));
+    }
+    let seconds = |count| tokio::time::sleep_until(began + Duration::from_secs(count));
+    let step = async |trainer: &mut Trainer| {
+        let (rank, mut step) = (trainer.context.rank, Box::pin(trainer.step()));
+        let stands_still = || rank == 2 && sent.lock()[0] > 0;
+        tokio::select! {
+            biased;
+            () = seconds(1), if rank == 0 => {}
+            () = poll_fn(|_| if stands_still() { Poll::Ready(()) } else { Poll::Pending }) => {}
+            output = &mut step => return (output.unwrap(), [0; 2]),
+        }
+        seconds(if rank == 0 { 3 } else { 2 }).await;
+        let meanwhile = *sent.lock();
+        (step.await.unwrap(), meanwhile)
+    };
+    let (outputs, seen): (Vec<_>, Vec<_>) =
+        join_all(cluster.trainers.iter_mut().map(step)).await.into_iter().unzip();
+    let [held, gradients] = seen[0];
+    assert!(held > 2 * WAITING_GRADIENTS && (1..=WAITING_GRADIENTS).contains(&gradients), "{seen:?}");
+    assert_eq!([cluster.save(outputs).unwrap().digest()], fixture.digests(1).await[..]);
 }
