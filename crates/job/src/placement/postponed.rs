@@ -5,6 +5,8 @@ use crate::Job;
 
 /// A host's gaps are seldom longer than the weights' gradients of so many token chunks in one layer.
 const POSTPONED_CHUNKS: usize = 3;
+/// The factors of a very small model are mostly padding.
+const POSTPONED_BYTES_MIN: usize = 1 << 20;
 
 /// What a host of a pipeline can use, however many layers it has. Only the built-in engine postpones, and no adapter.
 pub fn postponed_bytes_wanted(job: &Job) -> u64 {
@@ -13,7 +15,7 @@ pub fn postponed_bytes_wanted(job: &Job) -> u64 {
     }
     let layout = job.batch_layout();
     let tokens = POSTPONED_CHUNKS * layout.chunk_sequences * layout.seq_len;
-    (tokens * job.native().postponed_bytes_per_token()) as u64
+    (tokens * job.native().postponed_bytes_per_token()).max(POSTPONED_BYTES_MIN) as u64
 }
 
 impl Placement {
