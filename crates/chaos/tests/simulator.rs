@@ -106,7 +106,14 @@ fn on_whole_layers(seed: u64) -> Scenario {
 
 #[test]
 fn pipelines_of_whole_layers_pass() {
-    assert_all_pass(0..16u64, on_whole_layers);
+    LazyLock::force(&SIMULATOR);
+    let run = |seed: u64| {
+        let outcome = SIMULATOR.run_scenario(seed, &on_whole_layers(seed), &Targets::new());
+        assert_eq!(outcome.violations, [], "seed {seed}");
+        outcome.saw_a_pipeline
+    };
+    // On some numbers of hosts, so few microbatches cannot be dealt evenly.
+    assert!((0..16u64).into_par_iter().filter(|&seed| run(seed)).count() >= 8);
 }
 
 #[test]

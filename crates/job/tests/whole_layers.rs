@@ -37,11 +37,14 @@ proptest! {
     ) {
         let job = job(&format!("model.layers={layers} model.expert_width={width} tokens_per_step=262144"));
         let ample = HostShape::uniform(speeds.len(), 1, 2);
-        let memory_bytes = (Parallelism::choose(&job, &ample).memory_bytes as f64 * memory_share) as u64;
+        let (unlimited, visits) = (Parallelism::choose(&job, &ample), layers * job.batch_layout().microbatches);
+        // With fewer, one more microbatch may put a host above the load promise.
+        prop_assert!(unlimited.has_whole_layers() || visits < 50 * speeds.len());
+        let memory_bytes = (unlimited.memory_bytes as f64 * memory_share) as u64;
         let hosts = Vec::from_iter(ample.into_iter().map(|host| HostShape { memory_bytes, ..host }));
         let (placement, chunks) = (Placement::fresh(&job, hosts), Chunks::of(&job));
         let plan = &placement.parallelism;
-        prop_assert!(plan.has_whole_layers() || memory_share < 1.1);
+        prop_assert!(plan.has_whole_layers() || memory_share < 1.1 || !unlimited.has_whole_layers());
         if plan.has_whole_layers() {
             let holders = holders_at(&placement, &chunks, &speeds);
             prop_assert!(plan.memory_bytes <= memory_bytes && holders.busiest_load(0) < 1.2801);

@@ -33,7 +33,7 @@ use trimtab_balance::{DropReason, DropRecord, LogRecord, RerouteRecord};
 use trimtab_data::{Dataset, DatasetWriter, write_synthetic};
 use trimtab_engine_native::NativeEngine;
 use trimtab_job::export::{ExportError, named_tensors};
-use trimtab_job::placement::{Chunks, HostShape, MemoryPlan, Placement, footprint};
+use trimtab_job::placement::{Chunks, HostShape, MemoryPlan, Parallelism, Placement, footprint};
 use trimtab_job::{Breakdown, Job, JobSpec, LayerRecord, StepRecord};
 use trimtab_net::collectives::Communicator;
 
@@ -131,6 +131,12 @@ impl Fixture {
         if let Some(stages) = self.job.spec.parallelism.pipeline_stages {
             (placement.parallelism.pipeline_stages, placement.parallelism.stage_load_max) =
                 (stages, f64::INFINITY);
+        }
+        if self.job.spec.parallelism.whole_layers == Some(true) {
+            let mut plans =
+                Parallelism::candidates(&self.planned, &placement.hosts).into_iter().map(|it| it.parallelism);
+            placement.parallelism =
+                plans.find(Parallelism::has_whole_layers).unwrap_or(placement.parallelism);
         }
         self.start_with(placement, threads, from).await
     }

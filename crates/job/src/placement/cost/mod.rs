@@ -123,7 +123,7 @@ pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
         let most_stages = Reverse(asked.pipeline_stages.map(|_| it.pipeline_stages));
         let most_groups = Reverse(asked.expert_parallel_size.map(|_| it.groups.len()));
         let cost = costs.with_losses(it.work, it.groups.len(), it.delivery_bytes);
-        let is_unasked = asked.whole_layers == Some(true) && !it.has_whole_layers();
+        let is_unasked = asked.whole_layers == Some(true) && (!it.has_whole_layers() || *overload > 0.0);
         (*is_uneven, *excess_bytes, is_unasked, most_stages, overload.to_bits(), most_groups, cost.to_bits())
     };
     let mut best = BTreeMap::<usize, Candidate>::new();
