@@ -1,0 +1,63 @@
+# Dealing microbatches among the replicas of whole layers
+
+## The problem
+
+With whole layers, a microbatch passes each layer on one host, and a layer has four or five of them. Something must say which.
+Every other placement follows a schedule that all hosts derive from the last step's speeds. That does not suit a line of narrow stages.
+
+- A first step has no measured speeds, and abyss's lasts many minutes.
+- On 128 machines [the slowest host changed every few minutes](where-the-time-goes.md), which is within a step.
+- Pairs of machines differ tenfold in what they carry, and a microbatch crosses 54 of them.
+- Three finds had a pipeline's host at up to 1.5 times the mean load, since the load was predicted and never counted.
+
+Gradient sums are integers, so the choice cannot change a bit.
+
+## The options
+
+Only the chosen ones were built, unless a figure is given.
+
+| Who chooses | Verdict |
+|---|---|
+| A schedule, by planned shares | It was measured, as *fixed* below. |
+| One dealer for each layer | It would know everything exactly. But its messages grow with the pool, and a step that is to outlive a host could not lose that one. |
+| The sender, from what the replicas last announced | It needs no round trip. But each change is announced to every sender, and two senders can count on the same room. |
+| **The sender, from up to six bids** | Two round trips pass while its experts compute. An offer names the bid that it relies on, and lapses if the replica has taken another microbatch since. |
+
+| What prevents a deadlock | Verdict |
+|---|---|
+| A microbatch waits for room | With steering or a capacity, younger microbatches can fill a layer while they wait for an older one that has no room. |
+| A place is reserved for the oldest | No host knows which that is. |
+| **Each layer has room for the whole window** | Nothing ever waits for room. Late layers seldom use theirs, and lend it to kept gate and up values. |
+
+| Who begins a microbatch | Verdict |
+|---|---|
+| The first layer's hosts, by a fixed share | A slow one would throttle the line. |
+| A counter on one host | Its messages grow with the pool. |
+| **The host on which the microbatch one window earlier has ended** | It needs no agreement. It also says when a layer is complete: once the last window has gone through it, all earlier microbatches have ended. |
+
+**Routing needed only a forwarding address.** The leader of a partition's last microbatch no longer knows who has the next. So each partition has a steward among a layer's replicas,
+which the new holder tells. The capacity leader is told too. The messages of routing are otherwise the same, and a visit runs the unchanged code with one token holder and one expert host.
+
+**The load limit is paced.** A host may use 15% of its limit at once, and gets the rest in step with the microbatches' numbers. It counts the rows that it has really computed, after drops.
+A host at its limit is chosen only if all bidders with room are, and then by the least excess. What is left at the end of a step lowers its next limit, so hosts take turns where one step cannot be level.
+
+**Each host lists the microbatches in its sums,** for each bucket, and seals the list before the sums leave. The step's check wants each exactly once in each layer. Token accounting cannot see
+that mistake: with sums that leave one microbatch early, every row is still accounted for. The simulator plants that bug, and the step is refused.
+
+## Measurements
+
+MEASUREMENTS
+
+## What went wrong
+
+**A spot host had 1.31 times the mean load** in the third seed of the simulator. Seven hosts shared 16 visits, so some had to take three, and that host stayed too briefly to make up for it.
+The planner knew, but `whole_layers = true` overruled it. The key now yields to the promise, as the other keys do.
+
+## What is missing
+
+- **A lost host costs the whole step so far,** also with a notice, since lots and deliveries assume a schedule. With one loss every 450 s, a step of 600 s would take 1,260 s. The planner counts that on spot hosts.
+  The lists are what masked replay needs. It must also replace a lost host's stewardships, its capacity counts, and the microbatches that it was to begin.
+- A host listens to all replicas of its own and the neighbouring layers. Its idle links are pinged, so those few bytes do grow with the pool. So do a capacity leader's messages, as in every placement, in steps that count the capacity.
+- A sender waits for all of its bids, so a frozen replica holds up its layer until the generation ends.
+- The window counts microbatches. Where those have one or two token chunks, it is half empty for most of a step.
+- The excess load of earlier steps is forgotten with the generation.
