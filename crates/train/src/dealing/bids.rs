@@ -197,10 +197,10 @@ mod tests {
             Vec::from_iter(standings.iter().map(|it| Workload::new(it.excess_rows, rows_max, microbatches)));
         for microbatch in 0..microbatches {
             let rank =
-                |&host: &usize| hosts[host].bid((0, microbatch), SIZE, 99, 1.0 / speeds[host]).rank(0.0);
+                |&host: &usize| hosts[host].bid((0, microbatch), SIZE, 999, 1.0 / speeds[host]).rank(0.0);
             let best = (0..hosts.len()).min_by_key(rank).unwrap();
             hosts[best].take((0, microbatch), SIZE);
-            hosts.iter_mut().for_each(|host| _ = host.advance((0, microbatch.wrapping_sub(40)), None));
+            hosts.iter_mut().for_each(|host| _ = host.advance((0, microbatch.wrapping_sub(200)), None));
         }
         standings
             .iter_mut()
@@ -211,11 +211,10 @@ mod tests {
 
     #[test]
     fn visits_follow_the_speeds_up_to_the_load_limit() {
-        let visits = |speeds: [f64; 4]| deal(&speeds, &mut speeds.map(|_| Standing::default()), 400);
+        let visits = |speeds: [f64; 4]| deal(&speeds, &mut speeds.map(|_| Standing::default()), 2000);
         let dealt = visits([1.1, 1.0, 1.0, 0.9]);
-        assert!(dealt.iter().zip([110, 100, 100, 90]).all(|(&it, due)| it.abs_diff(due) <= 5), "{dealt:?}");
-        assert!(dealt[0] > dealt[1] && dealt[2] > dealt[3], "{dealt:?}");
-        assert_eq!(visits([8.0, 8.0, 1.0, 1.0])[..2], [125, 125]);
+        assert!(dealt.iter().zip([550, 500, 500, 450]).all(|(&it, due)| it.abs_diff(due) <= 10), "{dealt:?}");
+        assert!(visits([8.0, 8.0, 1.0, 1.0])[..2].iter().all(|it| (624..=625).contains(it)));
     }
 
     #[test]

@@ -76,6 +76,7 @@ async fn a_step_that_guesses_that_nothing_is_dropped_has_the_same_digest() {
 }
 
 /// One host claims to be a thousand times as fast as the others, so it gets all that it may.
+/// The clock must stand still, or the links' times would outweigh so small a model's queues.
 async fn with_a_greedy_host(keys: &[&str], greedy: usize) -> Cluster {
     let keys =
         [&[WHOLE, "model.layers=3", "model.expert_width=200", "steps=6"][..], &SMALL_MICROBATCHES, keys];
@@ -86,7 +87,7 @@ async fn with_a_greedy_host(keys: &[&str], greedy: usize) -> Cluster {
     cluster
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_fast_replica_takes_more_but_stops_at_the_load_limit() {
     for keys in ["balance.capacity_factor=inf", "balance.controller='none'"] {
         let (mut cluster, mut rows) =
@@ -101,7 +102,7 @@ async fn a_fast_replica_takes_more_but_stops_at_the_load_limit() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_replica_never_holds_more_than_it_has_room_for_and_no_rows_travel() {
     let mut cluster = with_a_greedy_host(&["parallelism.microbatches_in_flight=12"], 4).await;
     let context = &cluster.trainers[0].context;
