@@ -39,7 +39,10 @@ fn weight_bytes(address: Address, parts: &[Bytes]) -> usize {
 async fn moved_cuts_change_no_bit_and_send_whole_weights_only_of_the_layers_that_have_a_new_host() {
     // Frozen weights that a replica has already cost next to nothing.
     for keys in [&[][..], &[LORA]] {
-        let fixture = fixture(&[&["model.layers=6", "steps=3"], keys].concat());
+        let fixture = fixture(
+            &[&["model.layers=6", "steps=3", "tokens_per_step=48", "eval.every=0", "eval.tokens=24"], keys]
+                .concat(),
+        );
         let mut cluster = fixture.start(4, 0, None).await;
         let sent = count(&mut cluster, weight_bytes);
         let hosts = |cluster: &Cluster| {
@@ -94,10 +97,16 @@ async fn all_hosts_send_about_equal_parts_of_the_weights() {
     assert!(sent.iter().all(|&bytes| 12 * bytes < sent.iter().sum::<usize>() * 5 / 4), "{sent:?}");
 }
 
-/// The head's host stands still until the first host holds the whole window, and then that one does.
+/// The head's host stands still until the first host holds the whole window, and then that one does. Each microbatch is a partition,
+/// so that no routing waits for either.
 #[tokio::test(start_paused = true)]
 async fn a_host_that_stands_still_gets_only_a_few_of_its_gradients() {
-    let keys = ["model.layers=3", "steps=1", "parallelism.microbatches_in_flight=30"];
+    let keys = [
+        "model.layers=3",
+        "steps=1",
+        "parallelism.microbatches_in_flight=30",
+        "parallelism.partition_tokens=24",
+    ];
     let fixture =
         fixture(&[&keys[..], &["balance.controller='none'", "balance.capacity_factor=inf"]].concat());
     let mut cluster = fixture.start(3, 0, None).await;
