@@ -26,6 +26,7 @@
 | [a-thousand-hosts](a-thousand-hosts.md) | What 1,000 hosts and 100,000 seeds showed, and what to try next. |
 | [planning-for-memory](planning-for-memory.md) | Plan for 95% of the memory limit, and fall back to the leanest plan. |
 | [planning-pipelines](planning-pipelines.md) | One model of memory and time for groups and stages, and owners that are level in all layers together. |
+| [whole-layers](whole-layers.md) | A host holds one or two layers with all their experts. Its memory and its load are limits of the cuts, and kept values borrow unused room. |
 | [around-large-steps](around-large-steps.md) | Experts of gigabytes, `verify` on a team of hosts, and deadlines and progress for steps of ten minutes. |
 | [exchange](exchange.md) | How hosts connect, add up and notice a dead link. **Partly gone:** the routes of the all-to-all. |
 | [the-step](the-step.md) | **Gone.** The first step, a fixed sequence of collectives over the whole batch. |
