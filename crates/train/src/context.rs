@@ -104,7 +104,11 @@ impl Context {
 
     /// The replicas of a whole layer in `step`. One whose every unit is checked has room for fewer microbatches.
     pub fn replicas(&self, layer: usize, step: u64) -> Vec<Replica> {
-        self.holders.replicas(layer, |rank| self.checks_one_in(rank, step) < PLANNED_ONE_IN_MIN)
+        let plan = self.placement.parallelism.whole_layers.as_ref().expect("the hosts hold whole layers");
+        let replicas =
+            self.holders.replicas(layer, |rank| self.checks_one_in(rank, step) < PLANNED_ONE_IN_MIN);
+        let layout = self.job.spec.batch_layout_at(step.max(1));
+        replicas.into_iter().map(|it| Replica { room: plan.room_in(&layout, it.room), ..it }).collect()
     }
 
     /// The hosts that this one may trade tokens or hidden states with.

@@ -76,7 +76,16 @@ That test's first form passed without the fix, since routing waited for the host
 
 ### Memory against runs
 
-MEASURED
+abyss with five layers, a quarter of its width and sequences of 1,024 ran on six hosts of one thread, with a limit of 2,200 MiB each. The plan filled the fullest to 2,090 MiB.
+A patched allocator reported each step's peak. Each row is one run, with an evaluation. The full size was not run here.
+
+| Run | Allocated, MiB | Resident, MiB |
+|---|---|---|
+| 18 in flight, three steps | 1,792 | 2,070 |
+| 64 in flight, two steps, with some host always stopped for 12 of every 18 s | 1,732 | 1,950 |
+ONEIN
+
+The plan adds up peaks that seldom coincide, such as the head's scratch memory on a host that only checks it.
 
 ## Weights and gradients
 

@@ -349,6 +349,7 @@ impl<'a> MemoryModel<'a> {
                 + pass_bytes.max(owner.update_bytes.saturating_sub(sums_bytes)),
             thread_bytes: self.thread_scratch_bytes() + model.expert_weights_bytes,
             postponed_bytes: super::postponed_bytes_wanted(self.job),
+            tokens: tokens as usize,
             layers,
         }
     }

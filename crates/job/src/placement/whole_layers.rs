@@ -18,6 +18,7 @@ use super::holders::DENSE_HOLDERS_MIN;
 use super::memory::PLANNED_SHARE;
 use super::pipeline::{SLIVER, costs_of};
 use super::{HostShape, KeptShares, Pipeline};
+use crate::BatchLayout;
 
 /// The replicas of a layer send one host no more gradients than about so many, or one each, until it has used some.
 pub const WAITING_GRADIENTS: usize = 10;
@@ -41,6 +42,8 @@ pub struct WholeLayers {
     pub(super) thread_bytes: u64,
     /// What it can use for postponed gradients.
     pub(super) postponed_bytes: u64,
+    /// Of the microbatch that the layers' sizes are for.
+    pub(super) tokens: usize,
     /// The head is the last.
     pub(super) layers: Vec<LayerBytes>,
 }
@@ -65,10 +68,16 @@ pub(super) struct LayerBytes {
 }
 
 impl WholeLayers {
-    /// What one of a microbatch's `chunks` needs in these layers, and what it adds not to recompute its activations.
-    pub fn chunk_bytes(&self, layers: &Range<usize>, chunks: usize) -> [u64; 2] {
+    /// What a chunk of so many `tokens` needs in these layers, and what it adds not to recompute its activations.
+    pub fn chunk_bytes(&self, layers: &Range<usize>, tokens: usize) -> [u64; 2] {
         let sum = |bytes: fn(&LayerBytes) -> u64| self.layers[layers.clone()].iter().map(bytes).sum::<u64>();
-        [sum(|it| it.microbatch), sum(|it| it.stored)].map(|bytes| bytes / chunks as u64)
+        [sum(|it| it.microbatch), sum(|it| it.stored)]
+            .map(|bytes| (bytes as f64 * tokens as f64 / self.tokens as f64) as u64)
+    }
+
+    /// How many of `layout`'s microbatches fit a [`Replica::room`]. A smaller size of a ramp can have larger ones than planned.
+    pub fn room_in(&self, layout: &BatchLayout, room: usize) -> usize {
+        (room * self.tokens / (layout.sequences_in(0) * layout.seq_len)).clamp(1, room)
     }
 }
 

@@ -139,3 +139,15 @@ async fn a_host_that_stands_still_gets_only_a_few_of_its_gradients() {
     assert!(held > 2 * WAITING_GRADIENTS && (1..=WAITING_GRADIENTS).contains(&gradients), "{seen:?}");
     assert_eq!([cluster.save(outputs).unwrap().digest()], fixture.digests(1).await[..]);
 }
+
+#[tokio::test]
+async fn a_ramp_whose_smaller_size_has_larger_microbatches_holds_fewer_of_them() {
+    let ramp = "tokens_per_step=[{ from_step = 1, tokens = 156 }, { from_step = 2, tokens = 192 }]";
+    let keys = [ramp, "steps=2", "parallelism.microbatch_tokens=12", "parallelism.partition_tokens=48"];
+    let fixture = fixture(&keys);
+    assert_eq!([1, 2].map(|step| fixture.job.spec.batch_layout_at(step).sequences_in(0)), [2, 1]);
+    let cluster = fixture.start(3, 0, None).await;
+    let [early, late] = [1, 2].map(|step| cluster.trainers[0].context.replicas(0, step)[0].room);
+    assert!(early == late / 2 && early > 1, "{early} and {late}");
+    assert_eq!(cluster.finish().await, fixture.digests(1).await);
+}
