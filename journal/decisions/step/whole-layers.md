@@ -35,10 +35,10 @@ The study allowed a host 2.5 GB beside its layers and its state, and found room 
 
 | Of a host's 25.5 GB, on 128 hosts | One layer | Two layers |
 |---|---|---|
-| State, scratch and buffers | 6.1 | 6.1 |
+| State, scratch and buffers | 6.0 | 6.0 |
 | Working copies, sums and the dense weights' arrangement | 5.2 | 10.5 |
 | Its share of 384 token chunks, if all are recomputed | 5.3 | 5.4 |
-| Left | 8.9 | 3.5 |
+| Left | 9.0 | 3.6 |
 
 Only the first three rows are guaranteed. Each host spends the rest in this order.
 
@@ -65,7 +65,7 @@ so its other replicas fill up, and the slow one must take what it cannot compute
 | **With 31% of a host's room more, and 18% in each of two layers** | 575 | **620** |
 | 300 in flight, with 44% and 31% more | 590 | 629 |
 
-So room goes before postponed gradients, and a wide window before both. With 1.7, 2.3, 3 and 4 microbatches a host, hidden states in `f32` and unlimited memory, the model gave 703, 638, 612 and 605 s. The planner tries up to 3.
+So room goes before postponed gradients, and a wide window before both. With 1.7, 2.3, 3 and 4 microbatches a host, hidden states in `f32` and unlimited memory, the model gave 703, 638, 612 and 605 s. The planner tries up to 4, and takes 3 on 128 hosts and 2.6 on 64.
 
 ### Gradients that arrive at once
 
@@ -83,7 +83,7 @@ A patched allocator reported each step's peak. Each row is one run, with an eval
 |---|---|---|
 | 18 in flight, three steps | 1,792 | 2,070 |
 | 64 in flight, two steps, with some host always stopped for 12 of every 18 s | 1,732 | 1,950 |
-ONEIN
+| `checks.one_in = 1`, which gets 8 in flight, for one step | 1,492 | 1,507 |
 
 The plan adds up peaks that seldom coincide, such as the head's scratch memory on a host that only checks it.
 
@@ -119,14 +119,20 @@ The planner's model of a pipeline was kept, with the costs of each host's own bu
 
 | Job | Whole layers | Shared experts |
 |---|---|---|
-| abyss on 128 | 564 | 711 |
-| abyss on 64 | 624 | 792 |
+| abyss on 128 | 565 | 711 |
+| abyss on 64 | 623 | 792 |
 | 7 layers on 16 | 157 | 181 |
 
 ocean has too few microbatches, and GLM-4.5-Air's layer fits no host. reef's estimate put whole layers second, but its visits to a layer last milliseconds and nothing models their dealing. So a model needs a billion weights in its experts.
 
 **Whole layers have no deliveries,** so a lost host costs the step under way. On 128 spot hosts the planner therefore still takes wide stages. That ends when a pass can outlive a host.
 For that, a layer's replicas are a list with shares, which dealing may skip.
+
+## What is left
+
+- With tied embeddings, the first layer's hosts arrange the head's matrix, which they never use, and once more to check that. It takes 2.1 GB, and on 128 hosts they recompute every chunk for lack of it.
+- A host of two layers recomputes every chunk, and arranges one layer's experts for each use. By the planner's costs that makes it about a fifth slower. Its working copies, 3.2 GB, serve only the next difference and the checks.
+- The first step's cuts know no speeds.
 
 ## Wrong guesses
 

@@ -9,7 +9,7 @@ use crate::placement::whole_layers::{LayerBytes, Line, Setting};
 use crate::placement::{KeptShares, LOAD_MAX};
 
 /// The microbatches in flight that are tried, for each host. A line is a closed network of queues, which wants over two.
-const IN_FLIGHT_PER_HOST: [f64; 8] = [3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.5];
+const IN_FLIGHT_PER_HOST: [f64; 10] = [4.0, 3.5, 3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.5];
 /// A second token chunk fills the serial moments of the oldest.
 const CHUNKS_AT_ONCE: usize = 2;
 /// What an ordinary pair of machines gets of a link. A microbatch adds up the times of many pairs.
