@@ -97,7 +97,7 @@ fn a_host_whose_every_unit_is_checked_holds_fewer_microbatches() {
 
 #[test]
 fn hosts_of_an_earlier_protocol_get_none() {
-    let (job, hosts) = (job(""), HostShape::uniform(3, 1, 1));
+    let (job, hosts) = (job("tokens_per_step=1048576"), HostShape::uniform(3, 1, 1));
     let has_them =
         |protocol| Parallelism::choose(&job.clone().for_hosts_of(protocol), &hosts).has_whole_layers();
     assert_eq!([15, 16].map(has_them), [false, true]);

@@ -49,7 +49,7 @@ fn a_pipeline_shows_its_progress_survives_a_loss_and_is_verified_by_several_host
 #[test]
 fn replicas_of_whole_layers_survive_a_loss_and_are_verified() {
     let (workspace, model) = (Workspace::new(), format!("{MODEL} --set model.layers=2 --set steps=12"));
-    let mut hosts = pool_with(&workspace, "");
+    let mut hosts = pool_with(&workspace, "--memory-mib 1024");
     workspace.ask(&format!(
         "submit job.toml --no-wait --id whole --hosts 4 {model} --set parallelism.whole_layers=true"
     ));

@@ -10,6 +10,8 @@ use crate::placement::{KeptShares, LOAD_MAX};
 
 /// The microbatches in flight that are tried, for each host. A line is a closed network of queues, which wants over two.
 const IN_FLIGHT_PER_HOST: [f64; 10] = [4.0, 3.5, 3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.5];
+/// A line that is exactly at its limit must not seem to need another visit.
+const ROUNDING_VISITS: f64 = 1e-3;
 /// A second token chunk fills the serial moments of the oldest.
 const CHUNKS_AT_ONCE: usize = 2;
 /// What an ordinary pair of machines gets of a link. A microbatch adds up the times of many pairs.
@@ -65,7 +67,7 @@ impl CostModel<'_> {
                 work,
                 sent,
                 memory_bytes,
-                (line.pipeline.load_with(&kept) * mean_visits).ceil() / mean_visits,
+                (line.pipeline.load_with(&kept) * mean_visits - ROUNDING_VISITS).ceil() / mean_visits,
             ))
         };
         // Of two that are equally fast, the leaner is taken.
