@@ -46,7 +46,48 @@ that mistake: with sums that leave one microbatch early, every row is still acco
 
 ## Measurements
 
-MEASUREMENTS
+### In virtual time
+
+Five cores cannot hold a line with replicas. So the real step ran a tiny model on a paused clock, and each task and hidden state waited for what it would take in abyss
+([the patch](dealing-in-virtual-time.patch), whose `BACK=0 OWN=2` is what ships). **Dealing, routing and the cuts are the shipped code, and all costs are modelled.** Weights, their gradients, checks and the network's processor time are left out.
+
+There were 32 hosts and 8 layers, which gives abyss's replicas for each layer, with 256 microbatches and 96 in flight. A visit took 1.95 s, and speeds deviated by 15%.
+A link carried 140 MB/s and the median pair 40, with a spread of 0.55 in the logarithm. The mean host was busy for 124 s. These are means of three seeds, which differ by several seconds.
+
+| Seconds | First step | Second step, after the cuts have moved |
+|---|---|---|
+| Fixed shares | 189 | 175 |
+| **Dealt** | 182 | 169 |
+| Fixed shares, while a changing host in 20 runs at 0.45 of its speed for two minutes | 264 | 233 |
+| **Dealt,** on those | 215 | 179 |
+| Dealt, without steering or a capacity | 178 | 168 |
+
+- Dealing gains **1.03 to 1.04 times on steady machines,** where the event model expected 1.04. It gains **1.23 to 1.30 times with stragglers.** The busiest host had 1.25 times the mean load.
+- **The order of steering and of the capacity costs 1 to 2%.** A partition's microbatches lie far apart, and one that is sure to fit overtakes. No expert overflowed in those runs.
+  Steps with room to spare now leave the capacity out, as those of several groups do.
+
+These have two seeds each, and the second step's seconds are given before and after the change.
+
+| Change | Seconds | Verdict |
+|---|---|---|
+| Hidden states in two bytes | 179, 158 | Built. They travel so whenever the engine has rounded them. |
+| 3.5 in flight for each host, in place of 2.3 | 186, 172 | The planner now tries up to four. |
+| Bids that ignore the links | 186, 195 | |
+| Bids that ignore the links and the microbatches that will come back | 186, 201 | |
+| Twice the weight for the links | 172, 177 | |
+| Timing the way back too | 170, 172 | Not kept. We had expected a gain, since a pair's directions differ. |
+| That, and a replica's own links onward | 172, 171 | Not kept. |
+| Twice the room | 172, 173 | |
+| No load limit | 186, 177 | The busiest host then had 1.47 times the mean. |
+| Forward passes before all backward ones | 179, 181 | Not kept. |
+| Experts that do not preempt | 179, 180 | Not kept. |
+
+So on such links **a line waits for its hidden states' way, and not for the order of its tasks.** A lone microbatch needs about 36 s there and back, and the head's hosts idle for that long in every step.
+Only causal pieces would shorten that.
+
+### On machines
+
+The first run, on 32 machines with seven layers, took 256 and 218 s a step, and the busiest host had 1.27 times the mean load. Its head had too few hosts. Dealing was not timed by itself there, nor on the rig.
 
 ## What went wrong
 
