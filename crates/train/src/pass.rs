@@ -256,12 +256,14 @@ impl Trainer {
     }
 
     /// Whether the last step's copies should wait until after the forward pass, and not only for the weights. A save
-    /// that is large beside the tokens needs the whole step, and a generation's first is not put off.
+    /// that is large beside the tokens needs the whole step, and a generation's first is not put off. Nor is a pipeline's,
+    /// whose forward passes last all step, and whose head may have a host that no backward pass of experts ever reaches.
     fn forward_pass_needs_the_link(&self) -> bool {
         let Context { job, placement, .. } = &self.context;
         let (plan, token_bytes) =
             (SavePlan::new(job, placement.hosts.len()), placement.parallelism.work.link_token_bytes);
         plan.has_log()
+            && !self.context.has_pipelines()
             && token_bytes >= TOKEN_OVER_SAVED_BYTES_MIN * plan.logged_bytes as f64
             && self.peers.pass() > 2
     }

@@ -11,3 +11,4 @@
 | [SP1](sp1-an-evaluation-ran-ahead.md) | A pipeline passed its memory limit while it evaluated. |
 | [SP9](sp9-samples-carried-their-weights.md) | A job with `checks.one_in = 1` passed its memory limit. |
 | [E42](e42-a-deep-pipeline-serves-late.md) | **Open.** A deep pipeline's last experts serve more than 30 s after a loss. |
+| [A head without a lull](a-head-without-a-lull.md) | A pipeline's save waited for the whole next step. |
