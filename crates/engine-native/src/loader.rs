@@ -92,7 +92,7 @@ impl<'a> Loader<'a> {
             linear.backward.reshape(backward, outputs, inputs);
         }
         with_room(|room: &mut Matrix| {
-            for rows in tiles(outputs, BLOCK[0]) {
+            for rows in tiles(outputs, BLOCK[0].max(backward.rounding.span())) {
                 for columns in tiles(inputs, BLOCK[1]) {
                     let mut block = room.shaped(rows.len(), columns.len());
                     let first = offset + rows.start * inputs + columns.start;

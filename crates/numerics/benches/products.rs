@@ -1,4 +1,4 @@
-//! The speed of products of integers, and of packing their factors, on one core.
+//! The speed of products, and of packing their factors, on one core.
 //!
 //! `cargo bench -p trimtab-numerics`. `TRIMTAB_SIMD` picks the path. The formats take turns, and each figure is a median.
 
@@ -6,7 +6,14 @@ use std::time::Instant;
 
 use trimtab_numerics::{Left, Matrix, Path, Products, Random, Right, Rounding};
 
-const ROUNDINGS: [Rounding; 3] = [Rounding::Int16, Rounding::Int8, Rounding::Int7];
+const ROUNDINGS: [Rounding; 6] = [
+    Rounding::Bf16,
+    Rounding::Int16,
+    Rounding::Int8,
+    Rounding::Int7,
+    Rounding::Int7By256,
+    Rounding::Int7By512,
+];
 const SECONDS_PER_SHAPE: f64 = 0.7;
 
 #[derive(Default)]
@@ -31,7 +38,7 @@ fn main() {
             Random::new(1, "values").fill_normal(0, 1.0, matrix.lines_mut().as_flattened_mut());
             matrix
         });
-        let (mut trials, start) = (<[Trial; 3]>::default(), Instant::now());
+        let (mut trials, start) = (<[Trial; ROUNDINGS.len()]>::default(), Instant::now());
         while start.elapsed().as_secs_f64() < SECONDS_PER_SHAPE {
             for (rounding, Trial { left, right, seconds }) in ROUNDINGS.into_iter().zip(&mut trials) {
                 let products = Products { path: Path::chosen(), rounding };

@@ -91,6 +91,21 @@ impl Path {
         self.0
     }
 
+    /// As [`crate::Vector::MANY_REGISTERS`].
+    pub(crate) fn has_many_registers(self) -> bool {
+        !matches!(self.0, Instructions::Portable | Instructions::Avx2)
+    }
+
+    /// [`Self::available`], and AMD's path wherever its products of integers can run, which need no bfloat16.
+    #[cfg(test)]
+    pub(crate) fn available_for_integers() -> Vec<Self> {
+        let mut paths = Self::available();
+        if paths.last() == Some(&Self(Instructions::Avx512Vnni)) {
+            paths.push(Self(Instructions::Avx512Bf16));
+        }
+        paths
+    }
+
     /// Compiles `kernel`, an `#[inline(always)]` closure, with this path's instructions and runs it. For
     /// lane-by-lane loops that the compiler vectorises by itself; others use [`crate::dispatch!`].
     #[inline(always)]

@@ -8,7 +8,8 @@ use std::ops::Range;
 use crate::matrix::Aligned;
 use crate::prefetch::{prefetch_during_products, prefetch_line};
 use crate::{
-    Checksum, LANES, Path, Precision, Vector, View, ViewMut, dispatch, for_lanes, twice, write_twice,
+    Checksum, LANES, Overwriter, Path, Precision, Vector, View, ViewMut, bands, dispatch, for_lanes,
+    overwrite_twice,
 };
 
 /// Values of a row that share a vector of words.
@@ -40,22 +41,30 @@ impl SavedMatrix {
 
     /// Replaces the rows from `first` on. `rows` may be narrower than the matrix.
     pub fn write(&mut self, path: Path, first: usize, rows: View) {
-        twice(|| {
-            dispatch!(path, Self::write_rows(self, first, rows));
-            Checksum::of_rows(View::one_row(
-                &self.words[first * self.row_words..][..rows.height() * self.row_words],
-            ))
-        });
+        for band in bands(rows) {
+            overwrite_twice(|| {
+                dispatch!(path, Self::write_rows(self, first + band.start, rows.rows(band.clone())))
+            });
+        }
     }
 
     /// Fills `rows` with the rows from `first` on.
     pub fn read(&self, path: Path, first: usize, rows: ViewMut) {
-        write_twice([rows], |[rows]| dispatch!(path, Self::read_rows(self, first, None, rows)));
+        self.read_bands(path, first, None, rows);
     }
 
     /// As [`Self::read`], with each row multiplied by its factor.
     pub fn read_scaled(&self, path: Path, first: usize, factors: &[f32], rows: ViewMut) {
-        write_twice([rows], |[rows]| dispatch!(path, Self::read_rows(self, first, Some(factors), rows)));
+        self.read_bands(path, first, Some(factors), rows);
+    }
+
+    fn read_bands(&self, path: Path, first: usize, factors: Option<&[f32]>, mut rows: ViewMut) {
+        for band in bands(rows.view()) {
+            let (first, factors) = (first + band.start, factors.map(|it| &it[band.clone()]));
+            overwrite_twice(|| {
+                dispatch!(path, Self::read_rows(self, first, factors, rows.rows_mut(band.clone())))
+            });
+        }
     }
 
     /// See [`prefetch_during_products`]. It does nothing unless it has those rows.
@@ -77,7 +86,8 @@ impl SavedMatrix {
 
     /// Rows may be as short as one run, so bounds are checked once for all whole runs.
     #[inline(always)]
-    fn write_rows<V: Vector>(&mut self, first: usize, rows: View) {
+    fn write_rows<V: Vector>(&mut self, first: usize, rows: View) -> bool {
+        let mut writer = Overwriter::<V>::new();
         let (step, whole) = (self.row_words, if self.rounds { rows.width() / RUN } else { 0 });
         assert!(whole * LANES <= step);
         let saved = &mut self.words[first * step..][..rows.height() * step];
@@ -88,7 +98,7 @@ impl SavedMatrix {
                 // SAFETY: a view holds all of its rows, and `saved` has room for `whole` vectors of each.
                 unsafe {
                     let values: &[f32; RUN] = &*from.add(row * rows.stride + run * RUN).cast();
-                    round_run::<V>(values).store(&mut *to.add(row * step + run * LANES).cast());
+                    writer.store(round_run(values), &mut *to.add(row * step + run * LANES).cast());
                 }
             }
         }
@@ -96,14 +106,18 @@ impl SavedMatrix {
             let (rest, words) =
                 (&rows.row(row)[whole * RUN..], &mut saved[row * step..][whole * LANES..step]);
             match self.rounds {
-                true => round_run::<V>(rest).write(&mut words[..LANES], 0),
-                false => words[..rest.len()].copy_from_slice(rest),
+                true => writer.write(round_run(rest), &mut words[..LANES], 0),
+                false => {
+                    for_lanes!(rest.len(), |at| writer.write(V::read(rest, at), &mut words[..rest.len()], at))
+                }
             }
         }
+        writer.has_changed()
     }
 
     #[inline(always)]
-    fn read_rows<V: Vector>(&self, first: usize, factors: Option<&[f32]>, mut rows: ViewMut) {
+    fn read_rows<V: Vector>(&self, first: usize, factors: Option<&[f32]>, mut rows: ViewMut) -> bool {
+        let mut writer = Overwriter::<V>::new();
         let (step, whole) = (self.row_words, if self.rounds { rows.width() / RUN } else { 0 });
         assert!(whole * LANES <= step);
         let saved = &self.words[first * step..][..rows.height() * step];
@@ -116,7 +130,12 @@ impl SavedMatrix {
                 // SAFETY: a view holds all of its rows, and `saved` holds `whole` vectors of each.
                 unsafe {
                     let values: &mut [f32; RUN] = &mut *to.add(row * rows.stride + run * RUN).cast();
-                    write_run(V::load(&*from.add(row * step + run * LANES).cast()), factor, values);
+                    write_run(
+                        V::load(&*from.add(row * step + run * LANES).cast()),
+                        factor,
+                        values,
+                        &mut writer,
+                    );
                 }
             }
         }
@@ -125,10 +144,11 @@ impl SavedMatrix {
                 (&mut rows.row_mut(row)[whole * RUN..], &saved[row * step..][whole * LANES..step]);
             let factor = V::splat(factor_of(row));
             match self.rounds {
-                true => write_run(V::read(&words[..LANES], 0), factor, rest),
-                false => for_lanes!(rest.len(), |at| (V::read(words, at) * factor).write(rest, at)),
+                true => write_run(V::read(&words[..LANES], 0), factor, rest, &mut writer),
+                false => for_lanes!(rest.len(), |at| writer.write(V::read(words, at) * factor, rest, at)),
             }
         }
+        writer.has_changed()
     }
 }
 
@@ -138,11 +158,11 @@ fn round_run<V: Vector>(run: &[f32]) -> V {
 }
 
 #[inline(always)]
-fn write_run<V: Vector>(words: V, factor: V, run: &mut [f32]) {
+fn write_run<V: Vector>(words: V, factor: V, run: &mut [f32], writer: &mut Overwriter<V>) {
     let [first, second] = words.split_high_halves();
-    (first * factor).write(run, 0);
+    writer.write(first * factor, run, 0);
     if run.len() > LANES {
-        (second * factor).write(run, LANES);
+        writer.write(second * factor, run, LANES);
     }
 }
 

@@ -12,6 +12,8 @@ use crate::{Checksum, LANES, Matrix, Path, Vector, View, ViewMut, dispatch, for_
 
 /// A matrix whose size depends on the model is changed in bands of about so many values. Each thread keeps a copy of a band.
 pub(crate) const BAND_VALUES: usize = 1 << 13;
+/// About so many values stay in the first-level cache, with their results, from one run to the next.
+pub(crate) const CACHED_VALUES: usize = 1 << 11;
 /// Values that are copied or compared in one turn of a loop.
 const GROUP: usize = 4 * LANES;
 
@@ -62,6 +64,62 @@ pub fn write_twice<const N: usize, Output: Eq>(
         (output, checksum)
     };
     twice(run).0
+}
+
+/// [`twice`], for a kernel that writes all of its results through an [`Overwriter`], reads none that it has not written, and
+/// returns [`Overwriter::has_changed`]. That takes no pass of its own, so the kernel should do what fits the first-level cache.
+#[inline]
+pub fn overwrite_twice(mut kernel: impl FnMut() -> bool) {
+    // As in `twice`.
+    let kernel: &mut dyn FnMut() -> bool = black_box(&mut kernel as _);
+    kernel();
+    expect_intact(!kernel());
+}
+
+/// The runs of a matrix's rows that suit [`overwrite_twice`].
+#[inline]
+pub fn bands(matrix: View) -> impl Iterator<Item = Range<usize>> + use<> {
+    tiles(matrix.height(), CACHED_VALUES.div_ceil(matrix.width().max(1)))
+}
+
+/// Writes vectors, and notes the bits in which they differ from what they replace.
+pub struct Overwriter<V>(V);
+
+impl<V: Vector> Overwriter<V> {
+    /// It has changed nothing yet.
+    #[inline(always)]
+    #[allow(clippy::new_without_default)]
+    pub fn new() -> Self {
+        Self(V::splat(0.0))
+    }
+
+    /// As [`Vector::store`], and returns `vector`. It compares after storing, so the register cannot change unnoticed.
+    #[inline(always)]
+    pub fn store(&mut self, vector: V, line: &mut [f32; LANES]) -> V {
+        let old = V::load(line);
+        vector.store(line);
+        let vector = vector.opaque();
+        self.0 = self.0.or_difference(old, vector);
+        vector
+    }
+
+    /// As [`Vector::write`].
+    #[inline(always)]
+    pub fn write(&mut self, vector: V, row: &mut [f32], at: usize) {
+        if at + LANES <= row.len() {
+            self.store(vector, &mut row[at..at + LANES].as_chunks_mut().0[0]);
+        } else {
+            let old = V::read(row, at);
+            vector.write(row, at);
+            self.0 = self.0.or_difference(old, V::read(row, at));
+        }
+    }
+
+    /// Whether any bit has changed.
+    #[inline(always)]
+    pub fn has_changed(self) -> bool {
+        self.0.largest_bits() != 0
+    }
 }
 
 /// The copies on which [`update_twice`] makes its first run.

@@ -1,7 +1,8 @@
 //! RMSNorm. The backward pass recomputes the scale from the input.
 
 use trimtab_numerics::{
-    Checksum, Vector, View, ViewMut, dispatch, dot, for_lanes, update_rows_twice, update_twice, write_twice,
+    Checksum, Overwriter, Vector, View, ViewMut, bands, dispatch, dot, for_lanes, overwrite_twice,
+    update_rows_twice, update_twice,
 };
 
 use super::tile::Tile;
@@ -17,24 +18,32 @@ fn inverse_rms<V: Vector>(row: &[f32], eps: f32) -> f32 {
 }
 
 #[inline(always)]
-fn forward<V: Vector>(Norm { weight, eps }: &Norm, inputs: View, mut outputs: ViewMut) {
-    let (weight, width) = (&weight[..], weight.len());
+fn forward<V: Vector>(Norm { weight, eps }: &Norm, inputs: View, mut outputs: ViewMut) -> bool {
+    let (weight, width, mut writer) = (&weight[..], weight.len(), Overwriter::new());
     for row in 0..inputs.height() {
         for first in (0..inputs.width()).step_by(width) {
             let (input, output) =
                 (&inputs.row(row)[first..][..width], &mut outputs.row_mut(row)[first..][..width]);
             let scale = V::splat(inverse_rms::<V>(input, *eps));
             for_lanes!(width, |at| {
-                (V::read(input, at) * scale * V::read(weight, at)).write(output, at);
+                writer.write(V::read(input, at) * scale * V::read(weight, at), output, at);
             });
         }
     }
+    writer.has_changed()
 }
 
 impl Norm {
     /// A row may hold several heads, which are normed one by one.
-    pub(super) fn forward(&self, model: &Model, inputs: View, outputs: ViewMut) {
-        write_twice([outputs], |[outputs]| dispatch!(model.path(), forward(self, inputs, outputs)));
+    pub(super) fn forward(&self, model: &Model, inputs: View, mut outputs: ViewMut) {
+        for rows in bands(inputs) {
+            overwrite_twice(|| {
+                dispatch!(
+                    model.path(),
+                    forward(self, inputs.rows(rows.clone()), outputs.rows_mut(rows.clone()))
+                )
+            });
+        }
     }
 
     /// Writes `d_inputs`, and adds to `d_weight`.

@@ -4,20 +4,22 @@
 //! columns of a right one. Packing pads the depth with zeros to a whole pair, and leaves room for the outer size
 //! to reach a multiple of 32, so that the kernel never reads a partial tile.
 //!
-//! A product's checksum takes its factors as they were packed, so packing is done [`twice()`].
+//! A product's checksum takes its factors as they were packed, so packing is done [`twice`](crate::twice()).
 
 use std::ops::Range;
 
 use super::format::RUN;
 use super::integers::{BLOCK, BLOCK_WORDS, SPAN};
-use super::packing::{self, Place};
+use super::packing::{self, Place, Runs};
 use super::{Products, Rounding};
 use crate::matrix::Aligned;
-use crate::{Checksum, LANES, View, prefetch_during_products, twice};
+use crate::{Checksum, LANES, View, prefetch_during_products};
 
 /// Columns of a [`Right`] that lie together.
 pub(super) const PANEL: usize = 4 * LANES;
 const OUTER_PADDING: usize = 2 * LANES;
+/// See [`Shape::scales_to_offsets`].
+pub(super) const SCALE_ROWS: usize = 4;
 
 /// Word `w` of outer index `i` is at `start_of(i) + w * word_step`. Integers count `w` within a block, and add
 /// `block_step` for each block before it.
@@ -27,17 +29,16 @@ pub(super) struct Shape {
     pub depth: usize,
     pub rounding: Rounding,
     pub values_per_word: usize,
-    /// Bytes are packed for one side of a product.
+    /// Bytes are packed for one side of a product, and each side has its own weights in the checksum.
     pub is_left: bool,
     pub outer_step: usize,
     pub word_step: usize,
     pub panel_step: usize,
     pub block_step: usize,
-    /// Each span has rows of this length: scales, offsets, and two of the sums over each panel. Bytes have two of
-    /// offsets and one of sums.
+    /// Each *section* of the depth, which is [`SPAN`] long, has rows of this length: scales, offsets, and two of the sums
+    /// over each panel. A longer span has its scales in its first section.
     pub scales_to_offsets: usize,
-    /// The outer size that those sums were made for, from the first index of this view. 0 if that is within a panel,
-    /// or if packing is to leave the sums as they are.
+    /// The outer size that those sums were made for, from the first index of this view. 0 if that is within a panel.
     pub summed_outer: usize,
 }
 
@@ -64,19 +65,14 @@ impl Shape {
     }
 
     #[inline(always)]
-    pub fn scale_of(&self, span: usize, outer: usize) -> usize {
-        let rows = if self.rounding.is_to_integers() { 4 } else { 2 };
-        span * rows * self.scales_to_offsets + outer
+    pub fn scale_of(&self, section: usize, outer: usize) -> usize {
+        let rows = if self.rounding.is_to_integers() { SCALE_ROWS } else { 2 };
+        section * rows * self.scales_to_offsets + outer
     }
 
     #[inline(always)]
-    pub fn scales_and_offsets<'a>(
-        &self,
-        scales: &'a mut [f32],
-        span: usize,
-        first: usize,
-    ) -> (&'a mut [f32], &'a mut [f32]) {
-        scales[self.scale_of(span, first)..].split_at_mut(self.scales_to_offsets)
+    pub fn offset_of(&self, section: usize, outer: usize) -> usize {
+        self.scale_of(section, outer) + self.scales_to_offsets
     }
 
     #[inline(always)]
@@ -128,7 +124,7 @@ impl Factor<'_> {
 
     #[inline(always)]
     fn depth(self, range: Range<usize>) -> Self {
-        let unit = if self.shape.rounding.is_to_integers() { SPAN } else { 2 };
+        let unit = if self.shape.rounding.is_to_integers() { self.shape.rounding.span() } else { 2 };
         let ends_a_unit =
             range.end == self.shape.depth || range.end < self.shape.depth && range.end.is_multiple_of(unit);
         assert!(range.start.is_multiple_of(unit) && ends_a_unit);
@@ -160,11 +156,7 @@ impl Left {
     /// Replaces the contents.
     #[inline]
     pub fn pack(&mut self, products: Products, matrix: View) -> LeftView<'_> {
-        let mut place = self.reshape(products, matrix);
-        twice(|| {
-            packing::left(products, matrix, place.for_a_run());
-            place.checksum()
-        });
+        packing::left(products, matrix, self.reshape(products, matrix));
         self.all()
     }
 
@@ -177,12 +169,8 @@ impl Left {
         right: &mut Right,
         first: usize,
     ) -> LeftView<'_> {
-        let mut right = right.place(products, [first, 0], [matrix.height(), matrix.width()]);
-        let mut left = self.reshape(products, matrix);
-        twice(|| {
-            packing::both(products, matrix, left.for_a_run(), right.for_a_run());
-            [left.checksum(), right.checksum()]
-        });
+        let right = right.place(products, [first, 0], [matrix.height(), matrix.width()]);
+        packing::both(products, matrix, self.reshape(products, matrix), right);
         self.all()
     }
 
@@ -249,11 +237,8 @@ impl Right {
     /// Replaces the contents by the transpose of `matrix`.
     pub fn pack_transposed(&mut self, products: Products, matrix: View) {
         self.reshape(products, matrix.width(), matrix.height());
-        let mut place = self.place(products, [0, 0], [matrix.width(), matrix.height()]);
-        twice(|| {
-            packing::transposed(products, matrix, place.for_a_run());
-            place.checksum()
-        });
+        let place = self.place(products, [0, 0], [matrix.width(), matrix.height()]);
+        packing::transposed(products, matrix, place, Runs::Two);
     }
 
     /// Sets the shape, for [`Self::pack_rows`] to fill.
@@ -303,23 +288,30 @@ impl Right {
     /// Fills the rows from `first` on, cut as for [`Self::rows`].
     #[inline]
     pub fn pack_rows(&mut self, products: Products, first: usize, rows: View) {
-        let mut place = self.place(products, [first, 0], [rows.height(), rows.width()]);
-        twice(|| {
-            packing::right(products, rows, place.for_a_run());
-            place.checksum()
-        });
+        let place = self.place(products, [first, 0], [rows.height(), rows.width()]);
+        packing::right(products, rows, place, Runs::Two);
     }
 
     /// Fills the rectangle that begins at the row and column `corner`, cut as for [`Self::part`]. It packs only once, and
     /// is for weights, whose whole layout is compared with a second one.
     #[inline]
     pub fn pack_part(&mut self, products: Products, corner: [usize; 2], part: View) {
-        packing::right(products, part, self.place(products, corner, [part.height(), part.width()]));
+        packing::right(
+            products,
+            part,
+            self.place(products, corner, [part.height(), part.width()]),
+            Runs::One,
+        );
     }
 
     /// The same with the transpose of `part`.
     pub fn pack_part_transposed(&mut self, products: Products, corner: [usize; 2], part: View) {
-        packing::transposed(products, part, self.place(products, corner, [part.width(), part.height()]));
+        packing::transposed(
+            products,
+            part,
+            self.place(products, corner, [part.width(), part.height()]),
+            Runs::One,
+        );
     }
 
     #[inline(always)]

@@ -36,8 +36,8 @@ pub(super) trait Format: Copy {
 pub(super) struct Single<V>(Rounding, PhantomData<V>);
 
 #[inline(always)]
-pub(super) fn single<V: Vector>(rounding: Rounding, kernel: impl FnOnce(Single<V>)) {
-    kernel(Single(rounding, PhantomData));
+pub(super) fn single<V: Vector>(rounding: Rounding, kernel: impl FnOnce(Single<V>) -> bool) -> bool {
+    kernel(Single(rounding, PhantomData))
 }
 
 impl<V: Vector> Format for Single<V> {

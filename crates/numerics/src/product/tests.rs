@@ -43,7 +43,8 @@ fn sign(k: usize) -> f32 {
     if 0x56fc_9a30_u32 >> (k / 8 * 2 + k % 2) & 1 == 1 { -1.0 } else { 1.0 }
 }
 
-fn scale_and_bytes(rounding: Rounding, span: &[f32], depth: Depth, is_left: bool) -> (f32, Vec<i64>) {
+/// A block's own scale, and its rotated values.
+fn rotated(rounding: Rounding, span: &[f32], depth: Depth, is_left: bool) -> (f32, [f32; SPAN]) {
     let mut values: [f32; SPAN] = from_fn(|k| span.get(k).unwrap_or(&0.0) * sign(k));
     for apart in [1, 8, 64, 16, 32] {
         values = from_fn(|k| values[k ^ apart] + if k & apart == 0 { values[k] } else { -values[k] });
@@ -70,7 +71,14 @@ fn scale_and_bytes(rounding: Rounding, span: &[f32], depth: Depth, is_left: bool
         Rounding::Int8 => largest * (1.0 / 126.99),
         _ => (largest * (1.0 / 63.49)).max(squares(0).max(squares(1)).sqrt() * (1.0 / 177.0)),
     };
-    (if is_left { scale / 32.0 } else { scale }, nearest(&values, scale))
+    (scale, values)
+}
+
+fn scale_and_bytes(rounding: Rounding, span: &[f32], depth: Depth, is_left: bool) -> (f32, Vec<i64>) {
+    let (scales, blocks): (Vec<_>, Vec<_>) =
+        span.chunks(SPAN).map(|it| rotated(rounding, it, depth, is_left)).unzip();
+    let scale = scales.into_iter().fold(0.0, f32::max);
+    (if is_left { scale / 32.0 } else { scale }, nearest(blocks.as_flattened(), scale))
 }
 
 fn nearest(values: &[f32], scale: f32) -> Vec<i64> {
@@ -80,11 +88,10 @@ fn nearest(values: &[f32], scale: f32) -> Vec<i64> {
 type Spans = Vec<(f32, Vec<i64>)>;
 
 fn spans(rounding: Rounding, values: &[f32], depth: Depth, is_left: bool) -> Spans {
-    let of_span = |span: &[f32]| match rounding.is_to_bytes() && span.len() > SPAN / 2 {
-        true => scale_and_bytes(rounding, span, depth, is_left),
-        false => scale_and_integers(span, depth),
-    };
-    values.chunks(SPAN).map(of_span).collect()
+    let blocks = if rounding.is_to_bytes() { (values.len() + SPAN / 2 - 1) / SPAN } else { 0 };
+    let (bytes, rest) = values.split_at(values.len().min(blocks * SPAN));
+    let bytes = bytes.chunks(rounding.span()).map(|span| scale_and_bytes(rounding, span, depth, is_left));
+    bytes.chain(rest.chunks(SPAN).map(|span| scale_and_integers(span, depth))).collect()
 }
 
 fn integer_product(a: &Spans, b: &Spans) -> f32 {
@@ -114,7 +121,8 @@ fn both_ways(products: Products, rows: &[f32], columns: &[f32], depth: usize) ->
 }
 
 fn check_definition(rows: &[f32], columns: &[f32], depth: usize) {
-    for rounding in [Rounding::Int7, Rounding::Int8, Rounding::Int16, Rounding::Bf16, Rounding::F32] {
+    use Rounding::*;
+    for rounding in [Int7By512, Int7By256, Int7, Int8, Int16, Bf16, F32] {
         let expected = [[Depth::Along, Depth::Across], [Depth::Across, Depth::Along]].map(|depths| {
             let [rows, columns] = [(rows, 0), (columns, 1)].map(|(values, side)| {
                 Vec::from_iter(
@@ -128,7 +136,9 @@ fn check_definition(rows: &[f32], columns: &[f32], depth: usize) {
             });
             results.map(f32::to_bits).collect::<Vec<_>>()
         });
-        for products in Path::available().into_iter().map(|path| Products { path, rounding }) {
+        let paths =
+            if rounding.is_to_integers() { Path::available_for_integers() } else { Path::available() };
+        for products in paths.into_iter().map(|path| Products { path, rounding }) {
             let found = both_ways(products, rows, columns, depth)
                 .map(|out| bytemuck::cast_slice::<_, u32>(&out).to_vec());
             assert!(found == expected, "{products:?}");
@@ -167,6 +177,20 @@ fn no_integer_overflows_at_the_extremes() {
 }
 
 #[test]
+fn long_spans_follow_the_definition_with_any_last_one_and_do_not_overflow() {
+    for depth in [512, 513, 600, 832, 900, 1100, 1536] {
+        // Parallel rows give the largest sums, and a block of larger values sets its span's scale.
+        let mut values = normals(1, "a", 7 * depth, 0);
+        values[..depth]
+            .iter_mut()
+            .enumerate()
+            .for_each(|(at, it)| *it = 0.7 * sign(at % SPAN) * sign(at * 5 % SPAN));
+        values[depth + 300..depth + 320].iter_mut().for_each(|it| *it *= 40.0);
+        check_definition(&values, &values, depth);
+    }
+}
+
+#[test]
 fn packing_part_by_part_gives_the_same_products_as_packing_the_whole() {
     let values = normals(1, "a", 300 * 470, 0);
     let matrix = View::new(&values, 470);
@@ -178,14 +202,14 @@ fn packing_part_by_part_gives_the_same_products_as_packing_the_whole() {
             out
         })
     };
-    for rounding in [Rounding::Int7, Rounding::Int16, Rounding::Bf16, Rounding::F32] {
+    for rounding in [Rounding::Int7By256, Rounding::Int7, Rounding::Int16, Rounding::Bf16, Rounding::F32] {
         for products in Path::available().into_iter().map(|path| Products { path, rounding }) {
             let [mut whole, mut by_parts] = <[[Right; 2]; 2]>::default();
             whole[0].pack(products, matrix);
             whole[1].pack_transposed(products, matrix);
             by_parts[0].reshape(products, 300, 470);
             by_parts[1].reshape(products, 470, 300);
-            for rows in crate::tiles(300, SPAN).rev() {
+            for rows in crate::tiles(300, rounding.span()).rev() {
                 for columns in crate::tiles(470, 2 * SPAN).rev() {
                     let part = matrix.part(rows.clone(), columns.clone());
                     by_parts[0].pack_part(products, [rows.start, columns.start], part);
@@ -222,7 +246,9 @@ fn bytes_are_within_one_or_two_percent_also_with_outliers_or_a_common_mean() {
         let by =
             |rounding| both_ways(Products { path: Path::chosen(), rounding }, &rows, &columns, 256).concat();
         let exact = by(Rounding::F32);
-        for (rounding, bound) in [(Rounding::Int8, 0.015), (Rounding::Int7, 0.021)] {
+        for (rounding, bound) in
+            [(Rounding::Int8, 0.015), (Rounding::Int7, 0.021), (Rounding::Int7By256, 0.025)]
+        {
             let squares: f32 = by(rounding).iter().zip(&exact).map(|(a, b)| (a - b).powi(2)).sum();
             let error = (squares / exact.iter().map(|it| it * it).sum::<f32>()).sqrt();
             assert!(error < bound, "{rounding:?}: {error}");
@@ -237,7 +263,7 @@ fn integers_turn_what_is_not_finite_into_nan_in_its_own_row_and_column() {
     {
         let mut values = normals(1, "a", 70 * 100, 0);
         values[5 * 100 + 17] = bad;
-        let roundings = [Rounding::Int16, Rounding::Int8, Rounding::Int7].into_iter();
+        let roundings = [Rounding::Int16, Rounding::Int8, Rounding::Int7, Rounding::Int7By512].into_iter();
         for out in
             roundings.flat_map(|rounding| both_ways(Products { path, rounding }, &values, &values, 100))
         {

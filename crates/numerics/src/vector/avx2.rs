@@ -7,7 +7,7 @@
 use std::arch::x86_64::*;
 use std::ops::{Add, Div, Mul, Sub};
 
-use super::{LANES, LEAST_FACTOR_BITS, Vector};
+use super::{ADD, ADD_INTEGERS, Join, LANES, LEAST_FACTOR_BITS, Vector};
 
 #[doc(hidden)]
 #[derive(Clone, Copy)]
@@ -83,30 +83,31 @@ fn words_along(Avx2(first, second): Avx2) -> __m256 {
 }
 
 #[inline(always)]
-fn add<const INTEGERS: bool>(a: __m256, b: __m256) -> __m256 {
+fn join<const JOIN: Join>(a: __m256, b: __m256) -> __m256 {
     unsafe {
-        match INTEGERS {
-            true => _mm256_castsi256_ps(_mm256_add_epi32(_mm256_castps_si256(a), _mm256_castps_si256(b))),
-            false => _mm256_add_ps(a, b),
+        match JOIN {
+            ADD_INTEGERS => {
+                _mm256_castsi256_ps(_mm256_add_epi32(_mm256_castps_si256(a), _mm256_castps_si256(b)))
+            }
+            ADD => _mm256_add_ps(a, b),
+            _ => _mm256_max_ps(a, b),
         }
     }
 }
 
 #[inline(always)]
-fn eight_sums<const INTEGERS: bool>(rows: &[Avx2]) -> __m256 {
+fn join_eight<const JOIN: Join>(rows: &[Avx2]) -> __m256 {
     unsafe {
         let mut fours = [_mm256_setzero_ps(); 4];
         for (row, four) in fours.iter_mut().enumerate() {
-            let (a, b) = (
-                add::<INTEGERS>(rows[row].0, rows[row].1),
-                add::<INTEGERS>(rows[row + 4].0, rows[row + 4].1),
-            );
-            *four = add::<INTEGERS>(_mm256_blend_ps::<0xf0>(a, b), _mm256_permute2f128_ps::<0x21>(a, b));
+            let (a, b) =
+                (join::<JOIN>(rows[row].0, rows[row].1), join::<JOIN>(rows[row + 4].0, rows[row + 4].1));
+            *four = join::<JOIN>(_mm256_blend_ps::<0xf0>(a, b), _mm256_permute2f128_ps::<0x21>(a, b));
         }
         let [a, b, c, d] = fours;
-        let first = add::<INTEGERS>(_mm256_shuffle_ps::<0x44>(a, b), _mm256_shuffle_ps::<0xee>(a, b));
-        let second = add::<INTEGERS>(_mm256_shuffle_ps::<0x44>(c, d), _mm256_shuffle_ps::<0xee>(c, d));
-        add::<INTEGERS>(_mm256_shuffle_ps::<0x88>(first, second), _mm256_shuffle_ps::<0xdd>(first, second))
+        let first = join::<JOIN>(_mm256_shuffle_ps::<0x44>(a, b), _mm256_shuffle_ps::<0xee>(a, b));
+        let second = join::<JOIN>(_mm256_shuffle_ps::<0x44>(c, d), _mm256_shuffle_ps::<0xee>(c, d));
+        join::<JOIN>(_mm256_shuffle_ps::<0x88>(first, second), _mm256_shuffle_ps::<0xdd>(first, second))
     }
 }
 
@@ -330,7 +331,7 @@ impl Vector for Avx2 {
 
     #[inline(always)]
     fn add_integers(self, other: Self) -> Self {
-        Self(add::<true>(self.0, other.0), add::<true>(self.1, other.1))
+        Self(join::<ADD_INTEGERS>(self.0, other.0), join::<ADD_INTEGERS>(self.1, other.1))
     }
 
     #[inline(always)]
@@ -343,6 +344,12 @@ impl Vector for Avx2 {
     fn add_words(self, other: Self) -> Self {
         let (a, b) = (self.bits(), other.bits());
         unsafe { Self::of_bits(_mm256_add_epi16(a[0], b[0]), _mm256_add_epi16(a[1], b[1])) }
+    }
+
+    #[inline(always)]
+    fn add_bytes(self, other: Self) -> Self {
+        let (a, b) = (self.bits(), other.bits());
+        unsafe { Self::of_bits(_mm256_add_epi8(a[0], b[0]), _mm256_add_epi8(a[1], b[1])) }
     }
 
     #[inline(always)]
@@ -446,7 +453,7 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
-    fn sums<const INTEGERS: bool>(rows: &[Self; LANES]) -> Self {
-        Self(eight_sums::<INTEGERS>(&rows[..8]), eight_sums::<INTEGERS>(&rows[8..]))
+    fn join_each<const JOIN: Join>(rows: &[Self; LANES]) -> Self {
+        Self(join_eight::<JOIN>(&rows[..8]), join_eight::<JOIN>(&rows[8..]))
     }
 }

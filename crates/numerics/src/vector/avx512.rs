@@ -55,6 +55,21 @@ fn opaque(mut value: __m512) -> __m512 {
     value
 }
 
+/// In assembly, since the compiler would turn it into a permutation of halves, which takes Intel three operations.
+#[inline]
+#[target_feature(enable = "avx512bw")]
+fn words_across(mut low: __m512, high: __m512) -> __m512 {
+    let low_bytes = _mm512_set4_epi32(0x0d0c_0000, 0x0908_0000, 0x0504_0000, 0x0100_0000);
+    unsafe {
+        std::arch::asm!(
+            "vpshufb {} {{{}}}, {}, {}",
+            inout(zmm_reg) low, in(kreg) 0xcccc_cccc_cccc_cccc_u64, in(zmm_reg) high, in(zmm_reg) low_bytes,
+            options(pure, nomem, nostack, preserves_flags),
+        );
+    }
+    low
+}
+
 macro_rules! operator {
     ($name:ident, $method:ident, $intrinsic:ident) => {
         impl $name for Avx512 {
@@ -187,15 +202,7 @@ impl Vector for Avx512 {
 
     #[inline(always)]
     fn words_across(self, high: Self) -> Self {
-        const LOW_HALVES: [i16; 2 * LANES] = {
-            let (mut halves, mut half) = ([0; 2 * LANES], 0);
-            while half < halves.len() {
-                halves[half] = (half / 2 * 2 + half % 2 * 2 * LANES) as i16;
-                half += 1;
-            }
-            halves
-        };
-        self.pick_halves(high, &LOW_HALVES)
+        unsafe { Self(words_across(self.0, high.0)) }
     }
 
     #[inline(always)]
@@ -282,6 +289,16 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn add_words(self, other: Self) -> Self {
         unsafe { Self::of_bits(_mm512_add_epi16(self.bits(), other.bits())) }
+    }
+
+    #[inline(always)]
+    fn add_bytes(self, other: Self) -> Self {
+        unsafe { Self::of_bits(_mm512_add_epi8(self.bits(), other.bits())) }
+    }
+
+    #[inline(always)]
+    fn max_magnitude_of_numbers(self, other: Self) -> Self {
+        unsafe { Self(_mm512_range_ps::<0b1011>(self.0, other.0)) }
     }
 
     #[inline(always)]

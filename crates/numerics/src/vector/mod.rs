@@ -130,6 +130,8 @@ pub trait Vector:
     fn multiply_integers(self, other: Self) -> Self;
     /// Adds the low halves of two words, and their high halves. Wraps.
     fn add_words(self, other: Self) -> Self;
+    /// Adds each byte to its like. Wraps.
+    fn add_bytes(self, other: Self) -> Self;
     /// Rotates each lane's bits left by 7.
     fn rotate_bits(self) -> Self;
     /// Also sets the bits in which `a` and `b` differ.
@@ -152,11 +154,40 @@ pub trait Vector:
     /// The larger of `self`, which has no sign, and the magnitude of `other`. A NaN is larger than any number.
     fn max_magnitude(self, other: Self) -> Self;
 
+    /// As [`Self::max_magnitude`] for numbers. A NaN may be lost.
+    #[inline(always)]
+    fn max_magnitude_of_numbers(self, other: Self) -> Self {
+        self.max_magnitude(other)
+    }
+
+    /// The sum of all lanes as integers. Wraps.
+    #[inline(always)]
+    fn sum_of_integers(self) -> u32 {
+        let (mut lanes, mut sum) = ([0.0; LANES], 0u32);
+        self.store(&mut lanes);
+        for lane in &lanes {
+            sum = sum.wrapping_add(lane.to_bits());
+        }
+        sum
+    }
+
     /// Lane `i` is `rows[i].sum()`, for a fraction of the cost, or else the sum of its lanes as `INTEGERS`.
     #[inline(always)]
     fn sums<const INTEGERS: bool>(rows: &[Self; LANES]) -> Self {
-        let eight: [Self; 8] = fold::<Self, INTEGERS, 8>(rows);
-        fold::<Self, INTEGERS, 1>(&fold::<Self, INTEGERS, 2>(&fold::<Self, INTEGERS, 4>(&eight)))[0]
+        if INTEGERS { Self::join_each::<ADD_INTEGERS>(rows) } else { Self::join_each::<ADD>(rows) }
+    }
+
+    /// Lane `i` is `rows[i].largest()`, if they hold no NaN.
+    #[inline(always)]
+    fn largest_of_each(rows: &[Self; LANES]) -> Self {
+        Self::join_each::<LARGER>(rows)
+    }
+
+    #[doc(hidden)]
+    #[inline(always)]
+    fn join_each<const JOIN: Join>(rows: &[Self; LANES]) -> Self {
+        let eight: [Self; 8] = fold::<Self, JOIN, 8>(rows);
+        fold::<Self, JOIN, 1>(&fold::<Self, JOIN, 2>(&fold::<Self, JOIN, 4>(&eight)))[0]
     }
 
     /// Swaps each value's row with its lane, by four perfect shuffles of all 256.
@@ -212,13 +243,23 @@ pub trait Vector:
     }
 }
 
+/// How the lanes of a vector become one.
+type Join = u8;
+const ADD: Join = 0;
+const ADD_INTEGERS: Join = 1;
+const LARGER: Join = 2;
+
 /// One level of [`Vector::sums`]: half as many vectors, each for twice as many rows.
 #[inline(always)]
-fn fold<V: Vector, const INTEGERS: bool, const HALF: usize>(rows: &[V]) -> [V; HALF] {
+fn fold<V: Vector, const JOIN: Join, const HALF: usize>(rows: &[V]) -> [V; HALF] {
     let mut folded = [rows[0]; HALF];
-    for (row, sum) in folded.iter_mut().enumerate() {
+    for row in 0..HALF {
         let [low, high] = rows[row].zip(rows[row + HALF]);
-        *sum = if INTEGERS { low.add_integers(high) } else { low + high };
+        folded[row] = match JOIN {
+            ADD => low + high,
+            ADD_INTEGERS => low.add_integers(high),
+            _ => low.max(high),
+        };
     }
     folded
 }

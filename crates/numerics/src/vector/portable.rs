@@ -293,6 +293,15 @@ impl Vector for Portable {
     }
 
     #[inline(always)]
+    fn add_bytes(self, other: Self) -> Self {
+        const HIGHEST: u32 = 0x8080_8080;
+        Self::each(|lane| {
+            let (a, b) = (self.0[lane].to_bits(), other.0[lane].to_bits());
+            f32::from_bits(((a & !HIGHEST) + (b & !HIGHEST)) ^ (a ^ b) & HIGHEST)
+        })
+    }
+
+    #[inline(always)]
     fn or_difference(self, a: Self, b: Self) -> Self {
         Self::each(|lane| f32::from_bits(self.0[lane].to_bits() | a.0[lane].to_bits() ^ b.0[lane].to_bits()))
     }

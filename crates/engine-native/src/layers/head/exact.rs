@@ -41,7 +41,7 @@ impl Model {
         share_in_turns(2 * tokens * self.vocab * hidden, pieces, |((block, words), earlier), turn| {
             with_scratch(|scratch| {
                 let Scratch { left, d_logit_columns, d_weight, .. } = &mut scratch.head.exact;
-                d_logit_columns.reshape(products, tokens, words.len());
+                d_logit_columns.reshape_as_left(products, tokens, words.len());
                 for (tile, rows) in tiles(tokens, TILE_ROWS).enumerate() {
                     preemption_point();
                     let mut d_logits = scratch.head.tile.shaped(rows.len(), words.len());

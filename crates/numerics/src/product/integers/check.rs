@@ -1,114 +1,71 @@
-//! Notices a processor's errors within one product of integers. It knows nothing of how the factors are stored.
+//! Notices a processor's errors within one piece of a product of integers: a panel of rows times a panel of columns, over
+//! one span.
 //!
-//! Integer sums are exact, so those of some rows and columns add up to `Σk (Σi a[i][k]) (Σj b[k][j])`, modulo 2^32.
-//! Errors can cancel in that total, so there is a second one of [`weighted_sums`](super::weighted_sums).
-//! Their scaling to `f32` rounds, and so has no exact checksum. The kernel does that twice instead.
+//! Integer sums are exact. So with weights `u` for the rows and `w` for the columns, the weighted sums add up to
+//! `Σk (Σi u[i] a[i][k]) (Σj w[j] b[k][j])`, modulo 2^32. The inner sums [lie with the factors](super::factor_sums).
+//! Each sum has its own weight and each piece its own checksum, so that errors do not cancel.
+//!
+//! Scaling a sum to `f32` rounds, and so has no exact checksum. The kernel does that twice instead.
 //!
 //! Invariants:
 //! - It changes no bit of a result.
 //! - On sound hardware it never fails, whatever the factors hold.
 //! - A product that fails it does not return, so no caller can forget to look.
+#![allow(clippy::needless_range_loop)]
 
-use crate::{LANES, Vector, for_lanes};
+use super::factor_sums::{LINES, Sums, Weights, only_within};
+use crate::product::factors::PANEL;
+use crate::{LANES, Vector};
 
 /// The payload of the panic with which a product of integers ends if it has failed its check.
 #[derive(Clone, Copy, Debug)]
 pub struct WrongProduct;
 
-/// The check of one product.
-#[derive(Default)]
-#[repr(align(64))]
+/// The check of one piece.
+#[repr(C, align(64))]
 pub(super) struct Check {
-    /// As integers, these lanes add up to what was computed less what was expected.
-    excess: [f32; LANES],
-    /// The same with each sum times its weight.
-    weighted: [f32; LANES],
+    /// The weights of its rows, and zeros after them.
+    pub of_rows: [f32; PANEL],
+    /// For each column, its sums times the weights of their rows.
+    pub by_column: [f32; PANEL],
     /// The bits in which any two results that should be equal have differed.
-    differences: [f32; LANES],
-}
-
-/// The same in registers, for as long as one tile is being finished.
-pub(super) struct TileCheck<V> {
-    excess: V,
-    weighted: V,
-    differences: V,
+    pub differences: [f32; LANES],
 }
 
 impl Check {
-    /// Expects all sums of some rows times some columns. The arguments are their own sums, for each place in the depth:
-    /// one in a word, or two if `in_halves`.
     #[inline(always)]
-    pub fn expect<V: Vector>(&mut self, rows_k: &[f32], columns_k: &[f32], in_halves: bool) {
-        subtract_products::<V>(&mut self.excess, rows_k, columns_k, in_halves);
-    }
-
-    /// The same with each row and column times its weight.
-    #[inline(always)]
-    pub fn expect_weighted<V: Vector>(&mut self, rows_k: &[f32], columns_k: &[f32]) {
-        subtract_products::<V>(&mut self.weighted, rows_k, columns_k, false);
-    }
-
-    #[inline(always)]
-    pub fn begin_tile<V: Vector>(&self) -> TileCheck<V> {
-        TileCheck {
-            excess: V::load(&self.excess),
-            weighted: V::load(&self.weighted),
-            differences: V::load(&self.differences),
+    pub fn new<V: Vector>(of_rows: &Weights, height: usize) -> Self {
+        let mut check = Self { of_rows: [0.0; PANEL], by_column: [0.0; PANEL], differences: [0.0; LANES] };
+        for line in 0..LINES {
+            only_within::<V>(&of_rows.low, line, &(0..height)).write(&mut check.of_rows, line * LANES);
         }
+        check
     }
 
+    /// Whether the first `width` columns were right, given both factors' sums over so many sections.
     #[inline(always)]
-    pub fn end_tile<V: Vector>(&mut self, tile: TileCheck<V>) {
-        tile.excess.store(&mut self.excess);
-        tile.weighted.store(&mut self.weighted);
-        tile.differences.store(&mut self.differences);
-    }
-
-    /// A factor that `has_nan` may hold any integers, whose sums overflow. Its NaN gets the step refused anyway.
-    #[inline(always)]
-    pub fn conclude(&self, has_nan: impl FnOnce() -> bool) {
-        let total =
-            |lanes: [f32; LANES]| lanes.iter().fold(0u32, |sum, lane| sum.wrapping_add(lane.to_bits()));
-        let excess = total(self.excess) | total(self.weighted);
-        let errors = self.differences.iter().fold(excess, |bits, lane| bits | lane.to_bits());
-        if errors != 0 && !has_nan() {
-            std::panic::resume_unwind(Box::new(WrongProduct));
+    pub fn passes<V: Vector>(
+        &self,
+        (of_columns, width): (&Weights, usize),
+        [left, right]: [Sums; 2],
+        sections: usize,
+    ) -> bool {
+        let (mut found, mut expected) = (V::splat(0.0), V::splat(0.0));
+        for line in 0..LINES {
+            let weights = only_within(&of_columns.low, line, &(0..width));
+            found = found.add_integers(V::read(&self.by_column, line * LANES).multiply_integers(weights));
         }
-    }
-}
-
-#[inline(always)]
-fn subtract_products<V: Vector>(
-    lanes: &mut [f32; LANES],
-    rows_k: &[f32],
-    columns_k: &[f32],
-    in_halves: bool,
-) {
-    let mut expected = V::splat(0.0);
-    for_lanes!(rows_k.len(), |at| {
-        let (rows, columns) = (V::read(rows_k, at), V::read(columns_k, at));
-        expected = match in_halves {
-            true => expected.add_word_products(rows, columns),
-            false => expected.add_integers(rows.multiply_integers(columns)),
-        };
-    });
-    V::load(lanes).add_integers(expected.negate_integers()).store(lanes);
-}
-
-impl<V: Vector> TileCheck<V> {
-    #[inline(always)]
-    pub fn add(&mut self, sums: V) {
-        self.excess = self.excess.add_integers(sums);
-    }
-
-    #[inline(always)]
-    pub fn add_weighted(&mut self, sums: V) {
-        self.weighted = self.weighted.add_integers(sums);
-    }
-
-    #[inline(always)]
-    pub fn compare(&mut self, result: V, again: V) {
-        self.differences = self.differences.or_difference(result, again);
+        for half in 0..2 * sections {
+            let (left, right) = (left.half(half / 2, half % 2), right.half(half / 2, half % 2));
+            for line in 0..LINES {
+                expected = expected.add_integers(
+                    V::read(left, line * LANES).multiply_integers(V::read(right, line * LANES)),
+                );
+            }
+        }
+        found.add_integers(expected.negate_integers()).sum_of_integers()
+            | V::load(&self.differences).largest_bits()
+            == 0
     }
 }
 
@@ -117,7 +74,7 @@ mod tests {
     use std::cell::Cell;
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
-    use super::super::multipliers::{Multiplier, PortableBytes};
+    use super::super::multipliers::{ByteSums, Multiplier, PortableBytes};
     use super::super::{kernel, multiply};
     use super::*;
     use crate::path::Portable;
@@ -134,8 +91,8 @@ mod tests {
     }
 
     fn every_kind() -> impl Iterator<Item = Products> {
-        let roundings = [Rounding::Int16, Rounding::Int8, Rounding::Int7];
-        Path::available()
+        let roundings = [Rounding::Int16, Rounding::Int8, Rounding::Int7, Rounding::Int7By512];
+        Path::available_for_integers()
             .into_iter()
             .flat_map(move |path| roundings.map(|rounding| Products { path, rounding }))
     }
@@ -163,7 +120,7 @@ mod tests {
     #[test]
     fn bits_that_flip_in_a_packed_factor_are_caught_on_every_path() {
         let random = Random::new(2, "flips");
-        for path in Path::available() {
+        for path in Path::available_for_integers() {
             let (left, right) = factors(Products { path, rounding: Rounding::Int16 }, &values());
             for sound in [[left.all().0, right.all().0], [right.transposed().0, right.all().0]] {
                 let (expected, mut caught, mut missed) = (product(path, sound[0], sound[1]).unwrap(), 0, 0);
@@ -249,7 +206,7 @@ mod tests {
     impl<M: Multiplier<V = Portable>> Multiplier for Faulty<M> {
         type V = Portable;
         const IS_UNROLLED: bool = M::IS_UNROLLED;
-        const BYTES: bool = M::BYTES;
+        const BYTES: Option<ByteSums> = M::BYTES;
 
         fn add_offsets(a: Portable, b: Portable) -> Portable {
             M::add_offsets(a, b)

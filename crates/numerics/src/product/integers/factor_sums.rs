@@ -1,201 +1,282 @@
-//! The sums over each panel of a factor of integers, from which a product's checksum follows.
+//! The weighted sums over each panel of a factor of integers, from which a product's [checksum](super::check) follows.
 //!
-//! They are made once, when the factor is packed, and lie beside its scales. A view that cuts a panel needs that
-//! panel's sums made again.
+//! They are made once, when the factor is packed, and lie beside its scales: for each place in the depth, the sum of the
+//! panel's integers there, each times the weight of its row or column, modulo 2^32.
 //!
 //! A bit that flips in a packed factor changes the checksum by a multiple of the other factor's sum, which may be zero. So a
-//! product also adds up each panel again right after its last use, and any one flipped bit changes those sums. The same pass
-//! makes the [`weighted_sums`](super::weighted_sums).
+//! product also [audits](audit) each panel right after its last use, which any one flipped bit fails.
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
 use std::mem::MaybeUninit;
+use std::ops::Range;
 
 use super::bytes::{bias_of, flip_signs, halves};
 use super::kernel::{load, start_of};
-use super::weighted_sums::{PanelWeights, WeightedSums, Weights};
-use super::{BLOCK_WORDS, HALF, SPAN, SPAN_WORDS, WrongProduct};
-use crate::product::factors::{Factor, PANEL, Shape};
+use super::{BLOCK_WORDS, HALF, SPAN, SPAN_BLOCKS_MAX, SPAN_WORDS, WrongProduct, blocks_and_rest};
+use crate::product::factors::{Factor, PANEL, SCALE_ROWS, Shape};
 use crate::product::packing::Place;
 use crate::{LANES, Path, Vector, dispatch};
 
-/// For one span of a panel, the sums of the low halves of each word and those of the high halves, as `i32`. They are zero
-/// past the factor's depth. Those of bytes are `i16`, and take only the second row.
-pub(super) type Sums = [[f32; SPAN_WORDS]; 2];
+/// The vectors of a panel.
+pub(super) const LINES: usize = PANEL / LANES;
+/// A section's sums take the place of a panel's columns in this row of its scales and in the next.
+const FIRST_ROW: usize = 2;
+const _: () = assert!(SPAN == 2 * PANEL && HALF == LANES);
 
-// Each half of a panel's sums takes the place of its columns in a row like that of the scales.
-const _: () = assert!(SPAN_WORDS == PANEL && HALF == LANES);
-
-#[inline(always)]
-fn place_of(shape: &Shape, span: usize, first: usize, half: usize) -> usize {
-    shape.scale_of(span, first) + (2 + half) * shape.scales_to_offsets
+/// Those of the rows or the columns of a panel. They are odd, so one wrong sum always changes a checksum.
+#[repr(align(64))]
+pub(super) struct Weights {
+    /// As `i32`, and so as the low halves of words.
+    pub low: [f32; PANEL],
+    high: [f32; PANEL],
+    both: [f32; PANEL],
+    /// The sum of all before each place.
+    totals: [i32; PANEL + 1],
 }
 
-/// Completes a factor whose words have been written.
-pub(super) fn write_sums(Place { words, scales, shape }: Place) {
-    for first in (0..shape.outer).step_by(PANEL) {
-        for span in 0..shape.depth.div_ceil(SPAN) {
-            write_panel_sums(Place { words, scales, shape }, span, first);
+impl Weights {
+    #[inline(always)]
+    pub fn of(shape: &Shape) -> &'static Self {
+        static BY_SIDE: [Weights; 2] = [Weights::new(0), Weights::new(PANEL)];
+        &BY_SIDE[usize::from(shape.is_left)]
+    }
+
+    /// Distinct `i16` in no simple order. No total of the first few is a multiple of four, since a wrong offset changes
+    /// the checksum by such a total.
+    const fn new(first: usize) -> Self {
+        let none = [0.0; PANEL];
+        let (mut weights, mut at) = (Self { low: none, high: none, both: none, totals: [0; PANEL + 1] }, 0);
+        while at < PANEL {
+            // Each step is a bijection of 13 bits.
+            let mixed = (first + at + 1) as u32 * 0x078d % (1 << 13);
+            let mixed = (mixed ^ mixed >> 7) * 0x1b35 % (1 << 13);
+            let weight = 4 * (mixed ^ mixed >> 6) + if at % 2 == 1 && at > 1 { 3 } else { 1 };
+            (weights.low[at], weights.high[at]) = (f32::from_bits(weight), f32::from_bits(weight << 16));
+            weights.both[at] = f32::from_bits(weight << 16 | weight);
+            weights.totals[at + 1] = weights.totals[at] + weight as i32;
+            at += 1;
+        }
+        weights
+    }
+}
+
+/// One line of a panel's `values`, with zeros outside `places`.
+#[inline(always)]
+pub(super) fn only_within<V: Vector>(values: &[f32; PANEL], line: usize, places: &Range<usize>) -> V {
+    let (zero, at) = (V::splat(0.0), line * LANES);
+    zero.first_or(
+        places.start.saturating_sub(at),
+        V::read(values, at).first_or(places.end.saturating_sub(at), zero),
+    )
+}
+
+/// The sums of one panel over one span, in rows that lie as a factor's scales do.
+#[derive(Clone, Copy)]
+pub(super) struct Sums<'a> {
+    rows: &'a [f32],
+    row_len: usize,
+}
+
+/// For the sums of a panel that a view has cut.
+pub(super) type SumsRoom = Option<[f32; SPAN_BLOCKS_MAX * SCALE_ROWS * PANEL]>;
+
+impl<'a> Sums<'a> {
+    /// Over the panel of a view that begins at `first`.
+    #[inline(always)]
+    pub fn of(view: &Factor<'a>, sections: &Range<usize>, first: usize, room: &'a mut SumsRoom) -> Self {
+        let (shape, end) = (&view.shape, first + PANEL);
+        if shape.summed_outer.min(end) == shape.outer.min(end) {
+            return Self::as_packed(view, sections.start, first);
+        }
+        let rows = room.get_or_insert_with(|| [0.0; _]);
+        for (section, rows) in sections.clone().zip(rows.chunks_mut(SCALE_ROWS * PANEL)) {
+            of_cut_panel(view, section, first, rows);
+        }
+        Self { rows, row_len: PANEL }
+    }
+
+    #[inline(always)]
+    fn as_packed(view: &Factor<'a>, section: usize, first: usize) -> Self {
+        Self {
+            rows: &view.scales[view.shape.scale_of(section, first)..],
+            row_len: view.shape.scales_to_offsets,
+        }
+    }
+
+    /// Half of those of the span's `section`.
+    #[inline(always)]
+    pub fn half(&self, section: usize, half: usize) -> &'a [f32; PANEL] {
+        &self.rows[(section * SCALE_ROWS + FIRST_ROW + half) * self.row_len..][..PANEL].as_chunks().0[0]
+    }
+}
+
+/// What was packed, less what lies past the view's end. A view that begins within a panel is added up anew.
+#[inline(never)]
+fn of_cut_panel(view: &Factor, section: usize, first: usize, rows: &mut [f32]) {
+    let (kept, packed) =
+        (PANEL.min(view.shape.outer - first), PANEL.min(view.shape.summed_outer.saturating_sub(first)));
+    add_up(
+        Path::chosen(),
+        view,
+        [section, first],
+        if packed > 0 { kept..packed } else { 0..kept },
+        (rows, PANEL),
+    );
+    for half in 0..if packed > 0 { 2 } else { 0 } {
+        let (all, sums) = (
+            Sums::as_packed(view, section, first).half(0, half),
+            &mut rows[(FIRST_ROW + half) * PANEL..][..PANEL],
+        );
+        for at in 0..PANEL {
+            sums[at] = f32::from_bits(all[at].to_bits().wrapping_sub(sums[at].to_bits()));
         }
     }
 }
 
-/// Likewise for one span of the panel that begins at `first`.
-#[inline]
-pub(super) fn write_panel_sums(Place { words, scales, shape }: Place, span: usize, first: usize) {
-    if shape.summed_outer > 0 {
-        let (low, high) = scales[place_of(&shape, span, first, 0)..].split_at_mut(shape.scales_to_offsets);
-        let (factor, sums) =
-            (Factor { words, scales: &[], shape }, [&mut low[..SPAN_WORDS], &mut high[..SPAN_WORDS]]);
-        plain_sums(&factor, span, first, sums);
-    }
-}
-
-/// The sums over the panel of a view that begins at `first`.
-#[inline(always)]
-pub(super) fn sums_of<'a>(
-    factor: &Factor<'a>,
-    span: usize,
+/// Completes some of the depth of the panel that begins at `first`, whose words have been written.
+pub(super) fn write_sums(
+    path: Path,
+    Place { words, scales, shape }: Place,
+    depth: Range<usize>,
     first: usize,
-    room: &'a mut Sums,
-) -> [&'a [f32]; 2] {
-    let shape = &factor.shape;
-    if shape.summed_outer.min(first + PANEL) == shape.outer.min(first + PANEL) {
-        let [low, high] = [place_of(shape, span, first, 0), place_of(shape, span, first, 1)];
-        return [&factor.scales[low..][..SPAN_WORDS], &factor.scales[high..][..SPAN_WORDS]];
-    }
-    let [low, high] = room;
-    plain_sums(factor, span, first, [low, high]);
-    [low, high]
-}
-
-/// It is not compiled again for each kernel and each way of packing.
-#[inline(never)]
-fn plain_sums(factor: &Factor, span: usize, first: usize, sums: [&mut [f32]; 2]) {
-    match factor.shape.rounding.is_to_bytes() {
-        true => dispatch!(Path::chosen(), sums_of_bytes(factor, span, first, sums)),
-        false => dispatch!(Path::chosen(), sums_of_words(factor, span, first, sums)),
+) {
+    for section in depth.start / SPAN..depth.end.div_ceil(SPAN) {
+        let rows = (&mut scales[shape.scale_of(section, first)..], shape.scales_to_offsets);
+        add_up(
+            path,
+            &Factor { words, scales: &[], shape },
+            [section, first],
+            0..PANEL.min(shape.outer - first),
+            rows,
+        );
     }
 }
 
-#[inline(always)]
-fn sums_of_bytes<V: Vector>(factor: &Factor, span: usize, first: usize, sums: [&mut [f32]; 2]) {
-    add_up::<V, true, false>(factor, span, first, sums, (&PanelWeights::NONE, &mut []));
-}
-
-#[inline(always)]
-fn sums_of_words<V: Vector>(factor: &Factor, span: usize, first: usize, sums: [&mut [f32]; 2]) {
-    add_up::<V, false, false>(factor, span, first, sums, (&PanelWeights::NONE, &mut []));
-}
-
-/// Adds one span of the panel of a view that begins at `first` to `weighted`.
-///
 /// # Panics
 ///
-/// With [`WrongProduct`], unless the panel still has the sums that it was packed with.
+/// With [`WrongProduct`], unless the panel of a view that begins at `first` still fits the sums that it was packed with.
 #[inline(never)]
-pub(super) fn audit(view: &Factor, span: usize, first: usize, weights: Weights, weighted: &mut WeightedSums) {
-    let is_intact = match view.shape.rounding.is_to_bytes() {
-        true => dispatch!(Path::chosen(), audit_bytes(view, span, first, weights, weighted)),
-        false => dispatch!(Path::chosen(), audit_words(view, span, first, weights, weighted)),
-    };
-    if !is_intact {
+pub(super) fn audit(view: &Factor, mut sections: Range<usize>, first: usize) {
+    if view.shape.summed_outer > first
+        && !sections.all(|section| is_intact(Path::chosen(), view, section, first))
+    {
         std::panic::resume_unwind(Box::new(WrongProduct));
     }
 }
 
-#[inline(always)]
-fn audit_bytes<V: Vector>(
-    view: &Factor,
-    span: usize,
-    first: usize,
-    weights: Weights,
-    weighted: &mut WeightedSums,
-) -> bool {
-    audit_on::<V, true>(view, span, first, weights, weighted)
-}
-
-#[inline(always)]
-fn audit_words<V: Vector>(
-    view: &Factor,
-    span: usize,
-    first: usize,
-    weights: Weights,
-    weighted: &mut WeightedSums,
-) -> bool {
-    audit_on::<V, false>(view, span, first, weights, weighted)
-}
-
-#[inline(always)]
-fn audit_on<V: Vector, const BYTES: bool>(
-    view: &Factor,
-    span: usize,
-    first: usize,
-    weights: Weights,
-    weighted: &mut WeightedSums,
-) -> bool {
-    // The packed sums cover the whole panel, and what lies past the view's end has no weight.
-    let weights = weights.within_panel::<V>(first, view.shape.outer - first);
-    let shape = Shape { outer: view.shape.outer.max(view.shape.summed_outer), ..view.shape };
-    let (mut sums, mut differences): (Sums, _) = ([[0.0; SPAN_WORDS]; 2], V::splat(0.0));
-    let [low, high] = &mut sums;
-    add_up::<V, BYTES, true>(&Factor { shape, ..*view }, span, first, [low, high], (&weights, weighted));
-    if shape.summed_outer <= first {
-        return true;
-    }
-    for half in usize::from(BYTES)..2 {
-        let packed = &view.scales[place_of(&shape, span, first, half)..][..SPAN_WORDS];
-        for at in 0..SPAN_WORDS / LANES {
-            differences =
-                differences.or_difference(V::read(&sums[half], at * LANES), V::read(packed, at * LANES));
+fn is_intact(path: Path, view: &Factor, section: usize, first: usize) -> bool {
+    #[inline(always)]
+    fn of_either<V: Vector>(view: &Factor, section: usize, first: usize) -> bool {
+        match view.shape.rounding.is_to_bytes() {
+            true => excess::<V, true>(view, section, first) as u8 == 0,
+            false => excess::<V, false>(view, section, first) as u16 == 0,
         }
     }
-    differences.largest_bits() == 0
+    dispatch!(path, of_either(view, section, first))
 }
 
-/// For each word of a run, two plain sums, and then a weighted one for each of its values. The plain ones of bytes are those
-/// of the even bytes and of the odd ones. Bytes are added up unsigned, so that no half of a word borrows from the other.
-type Terms<V> = [V; TERMS];
-const TERMS: usize = 6;
+/// The weighted sum of all integers in a section of a panel, less that of its packed sums. Only as many low bits count as
+/// an integer has, so it takes one addition for each vector. The biases of bytes add up to a multiple of 256.
+#[inline(always)]
+fn excess<V: Vector, const BYTES: bool>(view: &Factor, section: usize, first: usize) -> u32 {
+    let (shape, weights, zero) = (&view.shape, Weights::of(&view.shape), V::splat(0.0));
+    let (outer, words) =
+        (PANEL.min(shape.summed_outer - first), &view.words[start_of(view, section, first)..]);
+    let (blocks, rest) = if BYTES { (1, 0) } else { blocks_and_rest(words_in(shape, section)) };
+    let mut found = zero;
+    if shape.word_step == 1 {
+        for block in 0..blocks + usize::from(rest > 0) {
+            let rows = words[block * shape.block_step..][..outer * BLOCK_WORDS].as_chunks::<BLOCK_WORDS>().0;
+            for row in 0..outer {
+                let second = if block < blocks { V::read(&rows[row], HALF) } else { zero };
+                let both = add::<V, BYTES>(V::read(&rows[row], 0), second);
+                found = found.add_word_products(as_halves::<V, BYTES>(both), V::splat(weights.both[row]));
+            }
+        }
+    } else {
+        let mut columns = [zero; LINES];
+        for row in words[..(blocks * BLOCK_WORDS + rest) * PANEL].as_chunks::<PANEL>().0 {
+            for line in 0..LINES {
+                columns[line] = add::<V, BYTES>(columns[line], V::read(row, line * LANES));
+            }
+        }
+        for line in 0..LINES {
+            found = found.add_word_products(
+                as_halves::<V, BYTES>(columns[line]),
+                only_within(&weights.both, line, &(0..outer)),
+            );
+        }
+    }
+    let (sums, mut packed) = (Sums::as_packed(view, section, first), zero);
+    for half in 0..2 {
+        for line in 0..LINES {
+            packed = packed.add_integers(V::read(sums.half(0, half), line * LANES));
+        }
+    }
+    found.add_integers(packed.negate_integers()).sum_of_integers()
+}
 
 #[inline(always)]
-fn add_up<V: Vector, const BYTES: bool, const WEIGHTED: bool>(
+fn add<V: Vector, const BYTES: bool>(a: V, b: V) -> V {
+    if BYTES { a.add_bytes(b) } else { a.add_words(b) }
+}
+
+#[inline(always)]
+fn as_halves<V: Vector, const BYTES: bool>(words: V) -> V {
+    if BYTES { words.byte_products(halves(0x0101, 0x0101)) } else { words }
+}
+
+/// Those of one row or column of 16-bit integers.
+#[inline(always)]
+pub(super) fn words_in(shape: &Shape, section: usize) -> usize {
+    SPAN_WORDS.min(shape.words(shape.depth) - section * SPAN_WORDS)
+}
+
+/// Writes to `rows`, as for [`Sums`], the sums over some `places` of the panel that begins at `first`.
+fn add_up(path: Path, factor: &Factor, at: [usize; 2], places: Range<usize>, rows: (&mut [f32], usize)) {
+    #[inline(always)]
+    fn of_either<V: Vector>(
+        factor: &Factor,
+        at: [usize; 2],
+        places: Range<usize>,
+        rows: (&mut [f32], usize),
+    ) {
+        match factor.shape.rounding.is_to_bytes() {
+            true => add_up_runs::<V, true>(factor, at, places, rows),
+            false => add_up_runs::<V, false>(factor, at, places, rows),
+        }
+    }
+    dispatch!(path, of_either(factor, at, places, rows));
+}
+
+#[inline(always)]
+fn add_up_runs<V: Vector, const BYTES: bool>(
     factor: &Factor,
-    span: usize,
-    first: usize,
-    [low, high]: [&mut [f32]; 2],
-    (weights, weighted): (&PanelWeights, &mut [f32]),
+    [section, first]: [usize; 2],
+    places: Range<usize>,
+    (rows, row_len): (&mut [f32], usize),
 ) {
-    let (shape, start, zero) = (&factor.shape, start_of(factor, span, first), V::splat(0.0));
-    let outer = PANEL.min(shape.outer - first);
-    let (runs, values) = if BYTES { (2, 4) } else { (4, 2) };
+    let (shape, start, zero) = (&factor.shape, start_of(factor, section, first), V::splat(0.0));
+    let (weights, (runs, values)) = (Weights::of(shape), if BYTES { (2, 4) } else { (4, 2) });
+    let (blocks, rest) = if BYTES { (1, 0) } else { blocks_and_rest(words_in(shape, section)) };
     for run in 0..runs {
         let word = run * HALF;
-        let lanes =
-            if BYTES { HALF } else { shape.words(shape.depth).saturating_sub(span * SPAN_WORDS + word) };
+        let lanes = (blocks * BLOCK_WORDS + rest).saturating_sub(word);
+        // A row's last run is padded, and the audit reads all of it.
+        let lanes = if shape.word_step == 1 { lanes.next_multiple_of(HALF) } else { lanes };
         let at = start + word / BLOCK_WORDS * shape.block_step + word % BLOCK_WORDS * shape.word_step;
         let (flips, bias) = if BYTES { flips_and_bias(shape, run) } else { (zero, 0) };
         let terms = match shape.word_step {
-            _ if lanes == 0 => [zero; TERMS],
-            1 => over_rows::<V, BYTES, WEIGHTED>(&factor.words[at..], outer, flips, weights),
-            _ if outer == PANEL => {
-                over_columns::<V, BYTES, WEIGHTED>(&factor.words[at..], PANEL, flips, weights)
-            }
-            _ => over_columns::<V, BYTES, WEIGHTED>(&factor.words[at..], outer, flips, weights),
+            _ if lanes == 0 => [zero; 4],
+            1 => over_rows::<V, BYTES>(&factor.words[at..], &places, flips, weights),
+            _ => over_columns::<V, BYTES>(&factor.words[at..], &places, flips, weights),
         };
-        if BYTES {
-            let excess = bias * outer as i16;
-            terms[0].add_words(halves(-excess, -excess)).write(high, 2 * word);
-            terms[1].add_words(halves(-excess, -excess)).write(high, 2 * word + HALF);
-        } else {
-            terms[0].first_or(lanes, zero).write(low, word);
-            terms[1].first_or(lanes, zero).write(high, word);
-        }
-        if WEIGHTED {
-            let unbias = V::splat(f32::from_bits((-i32::from(bias) * weights.total) as u32));
-            for value in 0..values {
-                let (at, term) = ((run * values + value) * LANES, terms[2 + value].add_integers(unbias));
-                V::read(weighted, at).add_integers(term.first_or(lanes, zero)).write(weighted, at);
-            }
+        let total = weights.totals[places.end] - weights.totals[places.start];
+        let unbias = V::splat(f32::from_bits((-i32::from(bias) * total) as u32));
+        for value in 0..values {
+            let line = run * values + value;
+            let row = &mut rows[(FIRST_ROW + line / LINES) * row_len..][..PANEL];
+            terms[value].add_integers(unbias).first_or(lanes, zero).write(row, line % LINES * LANES);
         }
     }
 }
@@ -209,96 +290,75 @@ fn flips_and_bias<V: Vector>(shape: &Shape, run: usize) -> (V, i16) {
     }
 }
 
-/// Adds two vectors of words, each with its weights for the low and the high halves.
+/// Adds each value of some `words` to its own term, given their weights as low halves and as high ones.
 #[inline(always)]
-fn add_two<V: Vector, const BYTES: bool, const WEIGHTED: bool>(
-    terms: &mut Terms<V>,
-    words: [V; 2],
-    weights: [[V; 2]; 2],
-) {
-    if !BYTES {
-        // The sum of two integers is still an `i16`.
-        let both = words[0].add_words(words[1]);
-        terms[0] = terms[0].add_word_products(both, halves(1, 0));
-        terms[1] = terms[1].add_word_products(both, halves(0, 1));
-    }
-    for line in 0..2 {
-        for odd in 0..if BYTES { 2 } else { 1 } {
-            let mut values = words[line];
-            if BYTES {
-                values = values.byte_products(halves(1 << (8 * odd), 1 << (8 * odd)));
-                terms[odd] = terms[odd].add_words(values);
-            }
-            if WEIGHTED {
-                terms[2 + 2 * odd] = terms[2 + 2 * odd].add_word_products(values, weights[line][0]);
-                terms[3 + 2 * odd] = terms[3 + 2 * odd].add_word_products(values, weights[line][1]);
-            }
+fn add_values<V: Vector, const BYTES: bool>(terms: &mut [V; 4], words: V, flips: V, [low, high]: [V; 2]) {
+    for odd in 0..if BYTES { 2 } else { 1 } {
+        let mut values = words;
+        if BYTES {
+            values = V::splat(0.0)
+                .or_difference(words, flips)
+                .byte_products(halves(1 << (8 * odd), 1 << (8 * odd)));
         }
+        terms[2 * odd] = terms[2 * odd].add_word_products(values, low);
+        terms[2 * odd + 1] = terms[2 * odd + 1].add_word_products(values, high);
     }
 }
 
 /// One run of a factor whose rows lie one after another.
 #[inline(always)]
-fn over_rows<V: Vector, const BYTES: bool, const WEIGHTED: bool>(
+fn over_rows<V: Vector, const BYTES: bool>(
     words: &[f32],
-    rows: usize,
+    rows: &Range<usize>,
     flips: V,
-    weights: &PanelWeights,
-) -> Terms<V> {
-    let (words, zero) = (words[..(rows - 1) * BLOCK_WORDS + HALF].as_ptr(), V::splat(0.0));
-    let mut terms = [zero; TERMS];
-    // SAFETY: `words` was just cut after the last row's run.
-    unsafe {
-        for pair in 0..rows / 2 {
-            let (first, second) =
-                (load(words, 2 * pair * BLOCK_WORDS), load(words, (2 * pair + 1) * BLOCK_WORDS));
-            let lines = [zero.or_difference(first, flips), zero.or_difference(second, flips)];
-            add_two::<V, BYTES, WEIGHTED>(&mut terms, lines, weights.of_two_rows(pair));
-        }
-        if rows % 2 == 1 {
-            let lines = [zero.or_difference(load(words, (rows - 1) * BLOCK_WORDS), flips), zero];
-            add_two::<V, BYTES, WEIGHTED>(&mut terms, lines, weights.of_two_rows(rows / 2));
-        }
+    weights: &Weights,
+) -> [V; 4] {
+    let (words, mut terms) = (words[..(rows.end - 1) * BLOCK_WORDS + HALF].as_ptr(), [V::splat(0.0); 4]);
+    for row in rows.start..rows.end.min(PANEL) {
+        // SAFETY: `words` was just cut after the last row's run.
+        let line = unsafe { load(words, row * BLOCK_WORDS) };
+        add_values::<V, BYTES>(
+            &mut terms,
+            line,
+            flips,
+            [V::splat(weights.low[row]), V::splat(weights.high[row])],
+        );
     }
     terms
 }
 
 /// One run of a factor whose columns lie side by side.
 #[inline(always)]
-fn over_columns<V: Vector, const BYTES: bool, const WEIGHTED: bool>(
+fn over_columns<V: Vector, const BYTES: bool>(
     words: &[f32],
-    columns: usize,
+    columns: &Range<usize>,
     flips: V,
-    weights: &PanelWeights,
-) -> Terms<V> {
-    let (words, zero) = (&words[..HALF * PANEL], V::splat(0.0));
-    let count = if !WEIGHTED {
-        2
-    } else if BYTES {
-        TERMS
-    } else {
-        4
-    };
-    let weights = [weights.of_two_lines(0), weights.of_two_lines(1)];
+    weights: &Weights,
+) -> [V; 4] {
+    let (words, zero, count) = (&words[..HALF * PANEL], V::splat(0.0), if BYTES { 4 } else { 2 });
+    let mut of_lines = [[zero; 2]; LINES];
+    for line in 0..LINES {
+        of_lines[line] =
+            [only_within(&weights.low, line, columns), only_within(&weights.high, line, columns)];
+    }
     // Unless it is hidden, the compiler copies the whole array to set each vector.
-    let mut by_word = [[MaybeUninit::<V>::uninit(); HALF]; TERMS];
+    let mut by_word = [[MaybeUninit::<V>::uninit(); HALF]; 4];
     let by_word = std::hint::black_box(&mut by_word);
     for word in 0..HALF {
-        let mut terms = [zero; TERMS];
-        for pair in 0..2 {
-            let mut lines = [zero; 2];
-            for line in 0..2 {
-                let at = (2 * pair + line) * LANES;
-                let words = zero.or_difference(V::read(words, word * PANEL + at), flips);
-                lines[line] = words.first_or(columns.saturating_sub(at), zero);
-            }
-            add_two::<V, BYTES, WEIGHTED>(&mut terms, lines, weights[pair]);
+        let mut terms = [zero; 4];
+        for line in 0..LINES {
+            add_values::<V, BYTES>(
+                &mut terms,
+                V::read(words, word * PANEL + line * LANES),
+                flips,
+                of_lines[line],
+            );
         }
         for term in 0..count {
             by_word[term][word].write(terms[term]);
         }
     }
-    let mut terms = [zero; TERMS];
+    let mut terms = [zero; 4];
     for term in 0..count {
         // SAFETY: the loop above has written all words of so many terms.
         terms[term] = V::sums::<true>(unsafe { &*by_word[term].as_ptr().cast() });
@@ -322,12 +382,9 @@ mod tests {
                 right.pack(products, View::new(&values, 51)).0,
             ];
             let audited = |path, view: &Factor| {
-                let ([weights, _], mut sums) = (Weights::of_rows_and_columns(0), [0.0; SPAN]);
-                let is_intact = match rounding.is_to_bytes() {
-                    true => dispatch!(path, audit_bytes(view, 0, 0, weights, &mut sums)),
-                    false => dispatch!(path, audit_words(view, 0, 0, weights, &mut sums)),
-                };
-                is_intact.then(|| sums.map(f32::to_bits))
+                let mut sums = [0.0; SCALE_ROWS * PANEL];
+                add_up(path, view, [0, 0], 0..view.shape.outer, (&mut sums, PANEL));
+                is_intact(path, view, 0, 0).then(|| sums.map(f32::to_bits))
             };
             for (path, factor) in Path::available().into_iter().flat_map(|path| factors.map(|it| (path, it)))
             {

@@ -5,152 +5,181 @@
 //! are known when compiling. Between spans a sum rests in `out`, so the order of the loops changes no bit.
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
-use super::check::{Check, TileCheck};
-use super::factor_sums::{Sums, audit, sums_of};
-use super::multipliers::Multiplier;
-use super::weighted_sums::Weights;
-use super::{BLOCK, BLOCK_WORDS, HALF, PLAIN_OFFSETS, SPAN, SPAN_WORDS, blocks_and_rest};
+use std::ops::Range;
+
+use super::bytes::{BIAS_OF_SEVEN, halves};
+use super::check::{Check, WrongProduct};
+use super::factor_sums::{LINES, Sums, Weights, audit, words_in};
+use super::multipliers::{ByteSums, Multiplier};
+use super::{BLOCK, BLOCK_WORDS, HALF, SPAN, SPAN_WORDS, blocks_and_rest};
 use crate::prefetch::{Upcoming, prefetch_line};
-use crate::product::factors::{Factor, PANEL};
+use crate::product::factors::{Factor, PANEL, SCALE_ROWS};
 use crate::{LANES, Vector, ViewMut, for_lanes, tiles};
 
 const ROWS: usize = 4;
-/// So many spans of so many rows of the left factor stay in the second-level cache while the right one streams past.
-const CACHED_SPANS: usize = 4;
+/// So many words of so many rows of the left factor stay in the second-level cache while the right one streams past.
+const CACHED_WORDS: usize = 256;
 const CACHED_ROWS: usize = 256;
 
-#[inline(always)]
-pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
-    let (a, b) = (left.shape, right.shape);
-    let (mut check, upcoming) = (Check::default(), &*Upcoming::of_this_thread());
-    // It must stay in memory, since the sums need the registers.
-    let check = std::hint::black_box(&mut check);
-    let [mut left_room, mut right_room]: [Sums; 2] = [[[0.0; SPAN_WORDS]; 2]; 2];
-    for spans in tiles(a.depth.div_ceil(SPAN), if M::BYTES { 2 * CACHED_SPANS } else { CACHED_SPANS }) {
-        let mut weighted = [[[0.0; SPAN]; 2]; 2 * CACHED_SPANS];
+pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, out: ViewMut, resume: bool) {
+    by_pieces(left, right, out, resume, |piece, out| piece.run::<M>(out));
+}
+
+/// `run` returns whether a piece has passed its check.
+fn by_pieces(left: Factor, right: Factor, mut out: ViewMut, resume: bool, run: fn(&Piece, ViewMut) -> bool) {
+    let (a, b, upcoming) = (left.shape, right.shape, &*Upcoming::of_this_thread());
+    let (mut left_room, mut right_room, step) = (None, None, a.rounding.span() / SPAN);
+    for cached in tiles(a.depth.div_ceil(SPAN), CACHED_WORDS * a.values_per_word / SPAN) {
         for band in tiles(a.outer, CACHED_ROWS) {
             for columns in tiles(b.outer, PANEL) {
                 for row in band.clone().step_by(PANEL) {
-                    let rows = row..band.end.min(row + PANEL);
-                    for span in spans.clone() {
+                    let (rows, mut sections) = (row..band.end.min(row + PANEL), 0..cached.start);
+                    while sections.end < cached.end {
+                        sections = sections.end..cached.end.min(sections.end + step);
                         // Weights come from memory, and a panel's first rows would wait for them.
-                        let (next_span, next_column) = match span + 1 < spans.end {
-                            true => (span + 1, columns.start),
-                            false => (spans.start, columns.end),
+                        let next = match sections.end < cached.end {
+                            true => (row == band.start).then_some((sections.end, columns.start)),
+                            false => (rows.end == band.end).then_some((cached.start, columns.end)),
                         };
-                        let fetches = if next_column == columns.start {
-                            row == band.start
-                        } else {
-                            rows.end == band.end
-                        };
-                        let [of_rows, of_columns] = Weights::of_rows_and_columns(span);
+                        if let Some((section, column)) = next {
+                            prefetch_scales(&right, section..section + step, column);
+                        }
                         let piece = Piece {
-                            left: Side::of(&left, span, row, of_rows),
-                            right: Side::of(&right, span, columns.start, of_columns),
-                            words: if M::BYTES {
-                                BLOCK_WORDS
-                            } else {
-                                SPAN_WORDS.min(a.words(a.depth) - span * SPAN_WORDS)
+                            left: Side::of(
+                                &left,
+                                sections.start,
+                                row,
+                                Sums::of(&left, &sections, row, &mut left_room),
+                            ),
+                            right: Side::of(
+                                &right,
+                                sections.start,
+                                columns.start,
+                                Sums::of(&right, &sections, columns.start, &mut right_room),
+                            ),
+                            sections: sections.len(),
+                            words: match a.rounding.is_to_bytes() {
+                                true => sections.len() * BLOCK_WORDS,
+                                false => words_in(&a, sections.start),
                             },
-                            resume: resume || span > 0,
-                            fetches_out: span == spans.start && (resume || span > 0),
-                            next: fetches.then(|| {
-                                right.words.as_ptr().wrapping_add(start_of(&right, next_span, next_column))
+                            resume: resume || sections.start > 0,
+                            fetches_out: sections.start == cached.start && (resume || sections.start > 0),
+                            next: next.map(|(section, column)| {
+                                right.words.as_ptr().wrapping_add(start_of(&right, section, column))
                             }),
                             upcoming,
                         };
-                        let left_sums = sums_of(&left, span, row, &mut left_room);
-                        let right_sums = sums_of(&right, span, columns.start, &mut right_room);
-                        for sums in [left_sums[0], left_sums[1], right_sums[0], right_sums[1]] {
-                            for at in (0..SPAN_WORDS).step_by(LANES) {
-                                prefetch_line(sums.as_ptr().wrapping_add(at));
-                            }
-                        }
-                        if fetches {
-                            prefetch_scales(&right, next_span, next_column);
-                        }
-                        let out = out.part_mut(rows.clone(), columns.clone());
-                        match a.word_step {
-                            1 => piece.run::<M, BLOCK_WORDS, 1>(out, check),
-                            _ => piece.run::<M, 1, PANEL>(out, check),
-                        }
-                        for half in usize::from(M::BYTES)..2 {
-                            check.expect::<M::V>(left_sums[half], right_sums[half], M::BYTES);
+                        // Integers that come from a NaN may be any, and their sums overflow. The step is refused anyway.
+                        if !run(&piece, out.part_mut(rows.clone(), columns.clone()))
+                            && !has_nan(&left, sections.start, &(row..rows.end.next_multiple_of(ROWS)))
+                            && !has_nan(&right, sections.start, &columns)
+                        {
+                            std::panic::resume_unwind(Box::new(WrongProduct));
                         }
                         // After their last use, the words are still in the first-level cache.
-                        let [over_rows, over_columns] = &mut weighted[span - spans.start];
                         if columns.end == b.outer {
-                            audit(&left, span, row, of_rows, over_rows);
+                            audit(&left, sections.clone(), row);
                         }
                         if rows.end == a.outer {
-                            audit(&right, span, columns.start, of_columns, over_columns);
+                            audit(&right, sections.clone(), columns.start);
                         }
                     }
                 }
             }
         }
-        for [over_rows, over_columns] in &weighted[..spans.len()] {
-            check.expect_weighted::<M::V>(over_rows, over_columns);
-        }
     }
-    check.conclude(|| has_nan(&left) || has_nan(&right));
 }
 
-/// The scales and offsets of one span of a panel. They may lie past the factor's end.
+/// The scales, offsets and sums of one span of a panel. They may lie past the factor's end.
 #[inline(always)]
-fn prefetch_scales(factor: &Factor, span: usize, first: usize) {
-    let scales = factor.scales.as_ptr().wrapping_add(factor.shape.scale_of(span, first));
-    for at in (0..PANEL).step_by(LANES) {
-        prefetch_line(scales.wrapping_add(at));
-        prefetch_line(scales.wrapping_add(factor.shape.scales_to_offsets + at));
+fn prefetch_scales(factor: &Factor, sections: Range<usize>, first: usize) {
+    let scales = factor.scales.as_ptr().wrapping_add(factor.shape.scale_of(sections.start, first));
+    for row in 0..sections.len() * SCALE_ROWS {
+        for line in 0..LINES {
+            prefetch_line(scales.wrapping_add(row * factor.shape.scales_to_offsets + line * LANES));
+        }
     }
 }
 
 #[cold]
-fn has_nan(factor: &Factor) -> bool {
-    let scales_of = |span| &factor.scales[factor.shape.scale_of(span, 0)..][..factor.shape.outer];
-    (0..factor.shape.depth.div_ceil(SPAN)).flat_map(scales_of).any(|scale| scale.is_nan())
+fn has_nan(factor: &Factor, section: usize, outer: &Range<usize>) -> bool {
+    factor.scales[factor.shape.scale_of(section, 0)..][outer.clone()].iter().any(|scale| scale.is_nan())
 }
 
 #[inline(always)]
-pub(super) fn start_of(factor: &Factor, span: usize, first: usize) -> usize {
+pub(super) fn start_of(factor: &Factor, section: usize, first: usize) -> usize {
     let blocks = if factor.shape.rounding.is_to_bytes() { 1 } else { SPAN / BLOCK };
-    factor.shape.start_of(first) + span * blocks * factor.shape.block_step
+    factor.shape.start_of(first) + section * blocks * factor.shape.block_step
 }
 
 /// One span of up to a panel of rows or columns.
 struct Side<'a> {
     words: &'a [f32],
+    word_step: usize,
     block_step: usize,
+    /// And the further rows of the span's sections, which have this length.
     scales: &'a [f32],
-    offsets: &'a [f32],
-    plain_offsets: &'a [f32],
-    /// For a whole panel.
-    weights: &'a [f32],
+    row_len: usize,
+    sums: Sums<'a>,
+    weights: &'a Weights,
 }
+
+/// What the sums of some rows or columns start from: in Winograd's form, and otherwise.
+#[repr(align(64))]
+struct Offsets([[f32; PANEL]; 2]);
 
 impl<'a> Side<'a> {
     #[inline(always)]
-    fn of(factor: &Factor<'a>, span: usize, first: usize, weights: Weights) -> Self {
-        let (shape, scales) = (&factor.shape, &factor.scales[factor.shape.scale_of(span, first)..]);
-        let (words, offsets) =
-            (&factor.words[start_of(factor, span, first)..], &scales[shape.scales_to_offsets..]);
-        let plain_offsets = &scales[PLAIN_OFFSETS * shape.scales_to_offsets..];
+    fn of(factor: &Factor<'a>, section: usize, first: usize, sums: Sums<'a>) -> Self {
+        let shape = &factor.shape;
         Self {
-            words,
+            words: &factor.words[start_of(factor, section, first)..],
+            word_step: shape.word_step,
             block_step: shape.block_step,
-            scales,
-            offsets,
-            plain_offsets,
-            weights: weights.of_panel(first),
+            scales: &factor.scales[shape.scale_of(section, first)..],
+            row_len: shape.scales_to_offsets,
+            sums,
+            weights: Weights::of(shape),
         }
     }
 
-    /// Whether it holds all of each block that `words` reach.
+    /// Whether it holds all of each block that the `piece` reaches, and a panel's scales and offsets.
     #[inline(always)]
-    fn holds(&self, outer: usize, outer_step: usize, words: usize, word_step: usize) -> bool {
-        let last_word = (words - 1) / BLOCK_WORDS * self.block_step + (BLOCK_WORDS - 1) * word_step;
-        (outer - 1) * outer_step + last_word < self.words.len() && outer <= self.plain_offsets.len()
+    fn holds(&self, outer: usize, outer_step: usize, piece: &Piece) -> bool {
+        let last_word =
+            (piece.words - 1) / BLOCK_WORDS * self.block_step + (BLOCK_WORDS - 1) * self.word_step;
+        let last_offsets = ((piece.sections - 1) * SCALE_ROWS + 1) * self.row_len;
+        (outer - 1) * outer_step + last_word < self.words.len()
+            && outer <= PANEL
+            && last_offsets + PANEL <= self.scales.len()
+    }
+
+    /// Where the two kinds of [`Offsets`] lie. Those of bytes that are summed as `i32` are first added up over the blocks.
+    #[inline(always)]
+    fn offsets<M: Multiplier>(&self, sections: usize, room: &mut Option<Offsets>) -> [*const f32; 2] {
+        if matches!(M::BYTES, None | Some(ByteSums::Halves)) {
+            return [self.scales[self.row_len..].as_ptr(); 2];
+        }
+        let (Offsets([crossed, plain]), zero) = (room.insert(Offsets([[0.0; PANEL]; 2])), M::V::splat(0.0));
+        for line in 0..LINES {
+            let mut totals = [zero; 2];
+            for section in 0..sections {
+                let words = M::V::read(
+                    &self.scales[(section * SCALE_ROWS + 1) * self.row_len..][..PANEL],
+                    line * LANES,
+                );
+                totals = match M::BYTES {
+                    Some(ByteSums::Crossed) => [
+                        totals[0].add_word_products(words, halves(-2 * BIAS_OF_SEVEN, -1)),
+                        totals[1].add_word_products(words, halves(-BIAS_OF_SEVEN, 0)),
+                    ],
+                    _ => [zero, totals[1].add_integers(words)],
+                };
+            }
+            totals[0].write(crossed, line * LANES);
+            totals[1].write(plain, line * LANES);
+        }
+        [crossed.as_ptr(), plain.as_ptr()]
     }
 }
 
@@ -158,6 +187,7 @@ impl<'a> Side<'a> {
 struct Piece<'a> {
     left: Side<'a>,
     right: Side<'a>,
+    sections: usize,
     words: usize,
     resume: bool,
     /// Whether `out` may have left the cache since the sums last rested there.
@@ -167,97 +197,130 @@ struct Piece<'a> {
     upcoming: &'a Upcoming,
 }
 
+/// Adding it changes no bit, not even the sign of a zero.
+#[repr(align(64))]
+struct NegativeZeros([f32; PANEL]);
+static NOTHING_YET: NegativeZeros = NegativeZeros([-0.0; PANEL]);
+
+/// Room for any tile.
+#[repr(align(64))]
+struct Spare([f32; ROWS * PANEL]);
+
+/// Where a tile's results go, and what they are added to. Each is a corner and a stride.
+#[derive(Clone, Copy)]
+struct Results {
+    earlier: (*const f32, usize),
+    out: (*mut f32, usize),
+}
+
 impl Piece<'_> {
-    /// `ROW_STEP` and `WORD_STEP` are those of the left factor.
-    #[inline(always)]
-    fn run<M: Multiplier, const ROW_STEP: usize, const WORD_STEP: usize>(
-        &self,
-        out: ViewMut,
-        check: &mut Check,
-    ) {
-        if !M::V::MANY_REGISTERS {
-            self.tiles::<M, 1, ROW_STEP, WORD_STEP>(out, check);
+    /// Each shape of tile gets a function of its own, since one function for all takes minutes to compile.
+    fn run<M: Multiplier>(&self, out: ViewMut) -> bool {
+        macro_rules! with_vectors {
+            ($vectors:literal) => {
+                match self.left.word_step {
+                    1 => M::enter(
+                        #[inline(always)]
+                        || self.tiles::<M, $vectors, BLOCK_WORDS, 1>(out),
+                    ),
+                    _ => M::enter(
+                        #[inline(always)]
+                        || self.tiles::<M, $vectors, 1, PANEL>(out),
+                    ),
+                }
+            };
+        }
+        if const { !M::V::MANY_REGISTERS } {
+            with_vectors!(1)
         } else if out.width() > 2 * LANES {
-            self.tiles::<M, 4, ROW_STEP, WORD_STEP>(out, check);
+            with_vectors!(4)
         } else {
-            self.tiles::<M, 2, ROW_STEP, WORD_STEP>(out, check);
+            with_vectors!(2)
         }
     }
 
+    /// `ROW_STEP` and `WORD_STEP` are those of the left factor. A tile that overhangs `out` is finished in a spare one.
     #[inline(always)]
     fn tiles<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
         &self,
         mut out: ViewMut,
-        check: &mut Check,
-    ) {
+    ) -> bool {
         let (height, width, stride, tile_width) = (out.height(), out.width(), out.stride, VECTORS * LANES);
-        assert!(self.left.holds(height.next_multiple_of(ROWS), ROW_STEP, self.words, WORD_STEP));
-        assert!(self.right.holds(width.next_multiple_of(tile_width), 1, self.words, PANEL));
+        assert!(
+            self.left.holds(height.next_multiple_of(ROWS), ROW_STEP, self)
+                && self.left.word_step == WORD_STEP
+        );
+        assert!(
+            self.right.holds(width.next_multiple_of(tile_width), 1, self) && self.right.word_step == PANEL
+        );
         assert!((height - 1) * stride + width <= out.values.len());
-        let (whole_height, whole_width) = (height / ROWS * ROWS, width / tile_width * tile_width);
-        let mut fetched = 0;
-        for column in (0..whole_width).step_by(tile_width) {
-            for row in (0..whole_height).step_by(ROWS) {
-                for i in 0..if self.fetches_out { ROWS } else { 0 } {
-                    for j in 0..VECTORS {
-                        prefetch_line(
-                            out.values.as_ptr().wrapping_add((row + i) * stride + column + j * LANES),
-                        );
-                    }
-                }
-                if let Some(next) = self.next {
-                    let words = if M::BYTES { BLOCK_WORDS } else { SPAN_WORDS };
-                    for _ in 0..words * VECTORS / (PANEL / ROWS) {
-                        prefetch_line(next.wrapping_add(fetched));
-                        fetched += LANES;
-                    }
-                }
-                self.upcoming.fetch_run();
-                // SAFETY: the assertions cover every tile of the factors, and this one lies wholly within `out`.
-                unsafe {
-                    let corner = out.values.as_mut_ptr().add(row * stride + column);
-                    self.finish::<M, VECTORS>(
-                        self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>(row, column),
-                        row,
-                        column,
-                        corner,
-                        stride,
-                        check,
-                    );
-                }
-            }
-        }
-        if (whole_height, whole_width) == (height, width) {
-            return;
-        }
-        // A tile that overhangs `out` is finished in a spare one.
-        let mut spare = [[[0.0; LANES]; VECTORS]; ROWS];
-        let mut spare = ViewMut::new(spare.as_flattened_mut().as_flattened_mut(), tile_width);
-        for rows in tiles(height, ROWS) {
-            let first = if rows.len() == ROWS { whole_width } else { 0 };
-            for column in (first..width).step_by(tile_width) {
-                let mut out = out.part_mut(rows.clone(), column..width.min(column + tile_width));
-                for row in 0..if self.resume { rows.len() } else { 0 } {
-                    for_lanes!(out.width(), |at| M::V::read(out.row(row), at).write(spare.row_mut(row), at));
-                }
-                // SAFETY: the assertions cover every tile of the factors, and `spare` is a whole one.
-                unsafe {
-                    let mut sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>(rows.start, column);
-                    // What overhangs is no part of the checksum.
-                    for i in 0..ROWS {
-                        for j in 0..VECTORS {
-                            let lanes =
-                                if i < rows.len() { out.width().saturating_sub(j * LANES) } else { 0 };
-                            sums[i][j] = sums[i][j].first_or(lanes, M::V::splat(0.0));
+        let (mut rooms, mut check) = ([None, None], Check::new::<M::V>(self.left.weights, height));
+        let offsets = [
+            self.left.offsets::<M>(self.sections, &mut rooms[0]),
+            self.right.offsets::<M>(self.sections, &mut rooms[1]),
+        ];
+        // It must stay in memory, since the sums need the registers.
+        let (check, mut next, mut spare) = (std::hint::black_box(&mut check), self.next, None);
+        for across in 0..width.div_ceil(tile_width) {
+            for down in 0..height.div_ceil(ROWS) {
+                let (row, column) = (down * ROWS, across * tile_width);
+                let mut corner = (out.values.as_mut_ptr().wrapping_add(row * stride + column), stride);
+                self.prefetch::<M, VECTORS>(corner, &mut next);
+                let overhangs = row + ROWS > height || column + tile_width > width;
+                if overhangs {
+                    let Spare(spare) = spare.insert(Spare([0.0; _]));
+                    if self.resume {
+                        let part =
+                            out.part(row..height.min(row + ROWS), column..width.min(column + tile_width));
+                        for row in 0..part.height() {
+                            for_lanes!(part.width(), |at| M::V::read(part.row(row), at)
+                                .write(spare, row * PANEL + at));
                         }
                     }
-                    let corner = spare.values.as_mut_ptr();
-                    self.finish::<M, VECTORS>(sums, rows.start, column, corner, tile_width, check);
+                    corner = (spare.as_mut_ptr(), PANEL);
                 }
-                for row in 0..rows.len() {
-                    for_lanes!(out.width(), |at| M::V::read(spare.row(row), at).write(out.row_mut(row), at));
+                let earlier =
+                    if self.resume { (corner.0.cast_const(), corner.1) } else { (NOTHING_YET.0.as_ptr(), 0) };
+                // SAFETY: the assertions cover every tile of the factors, and this one lies wholly within `out` or `spare`.
+                unsafe {
+                    let sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>([row, column], offsets);
+                    self.finish::<M, VECTORS>(sums, [row, column], Results { earlier, out: corner }, check);
+                }
+                if overhangs && let Some(Spare(spare)) = &spare {
+                    let mut part =
+                        out.part_mut(row..height.min(row + ROWS), column..width.min(column + tile_width));
+                    for row in 0..part.height() {
+                        for_lanes!(part.width(), |at| M::V::read(spare, row * PANEL + at)
+                            .write(part.row_mut(row), at));
+                    }
                 }
             }
+        }
+        check.passes::<M::V>((self.right.weights, width), [self.left.sums, self.right.sums], self.sections)
+    }
+
+    /// One tile's share of all prefetching.
+    #[inline(always)]
+    fn prefetch<M: Multiplier, const VECTORS: usize>(
+        &self,
+        (out, stride): (*mut f32, usize),
+        next: &mut Option<*const f32>,
+    ) {
+        for i in 0..if self.fetches_out { ROWS } else { 0 } {
+            for j in 0..VECTORS {
+                prefetch_line(out.wrapping_add(i * stride + j * LANES));
+            }
+        }
+        let (sections, words) =
+            if M::BYTES.is_some() { (self.sections, BLOCK_WORDS) } else { (1, SPAN_WORDS) };
+        for _ in 0..sections {
+            if let Some(next) = next {
+                for _ in 0..words * VECTORS / (PANEL / ROWS) {
+                    prefetch_line(*next);
+                    *next = next.wrapping_add(LANES);
+                }
+            }
+            self.upcoming.fetch_run();
         }
     }
 
@@ -265,175 +328,190 @@ impl Piece<'_> {
     ///
     /// # Safety
     ///
-    /// The factors hold the tile at `row` and `column`.
+    /// The factors hold the tile at `row` and `column`, and `offsets` are theirs.
     #[inline(always)]
     unsafe fn sums<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
         &self,
-        row: usize,
-        column: usize,
+        [row, column]: [usize; 2],
+        [of_rows, of_columns]: [[*const f32; 2]; 2],
     ) -> [[M::V; VECTORS]; ROWS] {
-        let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
-        let (blocks, rest) = if M::BYTES { (1, 0) } else { blocks_and_rest(self.words) };
+        let (zeros, in_halves) =
+            ([[M::V::splat(0.0); VECTORS]; ROWS], matches!(M::BYTES, Some(ByteSums::Halves)));
+        let (blocks, rest) =
+            if M::BYTES.is_some() { (self.sections, 0) } else { blocks_and_rest(self.words) };
         // SAFETY: the caller's promise.
         unsafe {
             let (mut left, mut right) =
                 (self.left.words.as_ptr().add(row * ROW_STEP), self.right.words.as_ptr().add(column));
-            for i in 0..if blocks > 0 { M::CROSSED_ROWS } else { 0 } {
-                for j in 0..VECTORS {
-                    let offsets: M::V = load(self.right.offsets.as_ptr(), column + j * LANES);
-                    sums[i][j] = offsets.add_integers(splat(self.left.offsets.as_ptr(), row + i));
-                }
-            }
-            for i in M::CROSSED_ROWS..if M::BYTES { ROWS } else { 0 } {
-                for j in 0..VECTORS {
-                    let offsets = load(self.right.plain_offsets.as_ptr(), column + j * LANES);
-                    sums[i][j] = M::add_offsets(offsets, splat(self.left.plain_offsets.as_ptr(), row + i));
-                }
-            }
-            for _ in 0..blocks {
-                add_block::<M, VECTORS, ROW_STEP, WORD_STEP>(&mut sums, [left, right]);
-                (left, right) =
-                    (left.wrapping_add(self.left.block_step), right.wrapping_add(BLOCK_WORDS * PANEL));
-            }
-            for word in 0..rest {
-                let mut b = [M::V::splat(0.0); VECTORS];
-                for j in 0..VECTORS {
-                    b[j] = load(right, word * PANEL + j * LANES);
-                }
-                for i in 0..ROWS {
-                    let a = splat(left, i * ROW_STEP + word * WORD_STEP);
+            // Halves of words hold only one block's sums. Those of earlier blocks wait in memory.
+            let (mut round, mut earlier) = (0, std::mem::MaybeUninit::<[[M::V; VECTORS]; ROWS]>::uninit());
+            loop {
+                let mut sums = zeros;
+                let [down, across] = [
+                    round * SCALE_ROWS * self.left.row_len + row,
+                    round * SCALE_ROWS * self.right.row_len + column,
+                ];
+                for i in 0..if M::BYTES.is_some() {
+                    ROWS
+                } else if blocks > 0 {
+                    M::CROSSED_ROWS
+                } else {
+                    0
+                } {
+                    let kind = usize::from(i >= M::CROSSED_ROWS);
                     for j in 0..VECTORS {
-                        sums[i][j] = M::add(sums[i][j], a, b[j]);
+                        // Read anew for each sum, so that one flipped register cannot give several the same error.
+                        let of_column = load(of_columns[kind], across + j * LANES);
+                        sums[i][j] = M::add_offsets(of_column, splat(of_rows[kind], down + i)).opaque();
                     }
                 }
-                std::hint::black_box(());
+                for _ in 0..if in_halves { 1 } else { blocks } {
+                    add_block::<M, VECTORS, ROW_STEP, WORD_STEP>(&mut sums, [left, right]);
+                    (left, right) =
+                        (left.wrapping_add(self.left.block_step), right.wrapping_add(BLOCK_WORDS * PANEL));
+                }
+                for word in 0..rest {
+                    let mut b = [M::V::splat(0.0); VECTORS];
+                    for j in 0..VECTORS {
+                        b[j] = load(right, word * PANEL + j * LANES);
+                    }
+                    for i in 0..ROWS {
+                        let a = splat(left, i * ROW_STEP + word * WORD_STEP);
+                        for j in 0..VECTORS {
+                            sums[i][j] = M::add(sums[i][j], a, b[j]);
+                        }
+                    }
+                    std::hint::black_box(());
+                }
+                for i in 0..ROWS {
+                    for j in 0..VECTORS {
+                        sums[i][j] = M::whole(sums[i][j]);
+                    }
+                }
+                for i in 0..if round > 0 { ROWS } else { 0 } {
+                    for j in 0..VECTORS {
+                        sums[i][j] = sums[i][j].add_integers(earlier.assume_init_ref()[i][j]);
+                    }
+                }
+                round += 1;
+                if !in_halves || round == blocks {
+                    return sums;
+                }
+                earlier.write(sums);
+                std::hint::black_box(&mut earlier);
             }
         }
-        for i in 0..ROWS {
-            for j in 0..VECTORS {
-                sums[i][j] = M::whole(sums[i][j]);
-            }
-        }
-        sums
     }
 
-    /// Scales a tile's sums into `out`, and gives them to `check`.
+    /// Scales a tile's sums into their `results`, and gives them to `check`.
     ///
     /// # Safety
     ///
-    /// The factors hold the tile at `row` and `column`, and `out` has room for it.
+    /// The factors hold the tile at `row` and `column`, and `results` has room for it.
     #[inline(always)]
     unsafe fn finish<M: Multiplier, const VECTORS: usize>(
         &self,
         sums: [[M::V; VECTORS]; ROWS],
-        row: usize,
-        column: usize,
-        out: *mut f32,
-        stride: usize,
+        [row, column]: [usize; 2],
+        results: Results,
         check: &mut Check,
     ) {
         // SAFETY: the caller's promise.
         unsafe {
-            let scales = [self.left.scales.as_ptr().add(row), self.right.scales.as_ptr().add(column)];
-            let weights = [self.left.weights.as_ptr().add(row), self.right.weights.as_ptr().add(column)];
-            match self.resume {
-                true => scale_twice::<M, VECTORS, true>(sums, scales, weights, out, stride, check),
-                false => scale_twice::<M, VECTORS, false>(sums, scales, weights, out, stride, check),
-            }
+            let mut tile = Tile::<M> {
+                scales: [self.left.scales.as_ptr().add(row), self.right.scales.as_ptr().add(column)],
+                of_rows: check.of_rows.as_ptr().add(row),
+                by_column: check.by_column.as_mut_ptr().add(column),
+                results,
+                differences: M::V::load(&check.differences),
+            };
+            // Unrolled by hand, since the compiler would keep the loop and move the sums to memory for it.
+            tile.scale_column::<VECTORS, 0>(&sums);
+            tile.scale_column::<VECTORS, 1>(&sums);
+            tile.scale_column::<VECTORS, 2>(&sums);
+            tile.scale_column::<VECTORS, 3>(&sums);
+            tile.differences.store(&mut check.differences);
         }
     }
 }
 
-/// # Safety
-///
-/// `left` and `right` hold a tile's scales, `of_rows` and `of_columns` its weights, and `out` has room for it.
-#[inline(always)]
-unsafe fn scale_twice<M: Multiplier, const VECTORS: usize, const RESUME: bool>(
-    sums: [[M::V; VECTORS]; ROWS],
-    [left, right]: [*const f32; 2],
-    [of_rows, of_columns]: [*const f32; 2],
-    out: *mut f32,
-    stride: usize,
-    check: &mut Check,
-) {
-    // SAFETY: the caller's promise.
-    unsafe {
-        let (mut tile, mut b) = (check.begin_tile::<M::V>(), [[M::V::splat(0.0); 2]; VECTORS]);
-        for j in 0..VECTORS {
-            b[j] = [load::<M::V>(right, j * LANES).opaque(), load(right, j * LANES)];
-        }
-        // Unrolled by hand, since the compiler would keep the loop and move the sums to memory for it.
-        let [first, second, third, fourth] = sums;
-        scale_row_twice::<M, VECTORS, RESUME>(first, left, b, [of_rows, of_columns], out, &mut tile);
-        scale_row_twice::<M, VECTORS, RESUME>(
-            second,
-            left.add(1),
-            b,
-            [of_rows.add(1), of_columns],
-            out.add(stride),
-            &mut tile,
-        );
-        scale_row_twice::<M, VECTORS, RESUME>(
-            third,
-            left.add(2),
-            b,
-            [of_rows.add(2), of_columns],
-            out.add(2 * stride),
-            &mut tile,
-        );
-        scale_row_twice::<M, VECTORS, RESUME>(
-            fourth,
-            left.add(3),
-            b,
-            [of_rows.add(3), of_columns],
-            out.add(3 * stride),
-            &mut tile,
-        );
-        check.end_tile(tile);
-    }
+/// One that is being finished. Each pointer is to its own first row or column.
+struct Tile<M: Multiplier> {
+    /// Of its rows, and of its columns.
+    scales: [*const f32; 2],
+    /// As in [`Check`].
+    of_rows: *const f32,
+    by_column: *mut f32,
+    differences: M::V,
+    results: Results,
 }
 
-/// The order leaves no moment at which a register can change unnoticed. The two results share only the sum, which joins
-/// the checksum after the first has read it, and they are compared after the first has been stored.
-///
-/// # Safety
-///
-/// `left` holds the row's scale, `of_row` and `of_columns` its weights, and `out` has room for the row.
-#[inline(always)]
-unsafe fn scale_row_twice<M: Multiplier, const VECTORS: usize, const RESUME: bool>(
-    sums: [M::V; VECTORS],
-    left: *const f32,
-    b: [[M::V; 2]; VECTORS],
-    [of_row, of_columns]: [*const f32; 2],
-    out: *mut f32,
-    tile: &mut TileCheck<M::V>,
-) {
-    // SAFETY: the caller's promise.
-    unsafe {
-        let a = [splat::<M::V>(left, 0).opaque(), splat(left, 0)];
-        let mut weighted = M::V::splat(0.0);
-        for j in 0..VECTORS {
-            let line = out.add(j * LANES);
-            let result = scale::<M, RESUME>(sums[j], a[0], b[j][0], line).opaque();
-            let sum = sums[j].opaque();
-            tile.add(sum);
-            weighted = weighted.add_integers(sum.multiply_integers(load(of_columns, j * LANES)));
-            let again = scale::<M, RESUME>(sum, a[1], b[j][1], line);
-            result.store(&mut *line.cast());
-            tile.compare(result.opaque(), again);
+impl<M: Multiplier> Tile<M> {
+    /// One vector of each row, if the tile is so wide.
+    ///
+    /// # Safety
+    ///
+    /// The pointers cover the tile.
+    #[inline(always)]
+    unsafe fn scale_column<const VECTORS: usize, const VECTOR: usize>(
+        &mut self,
+        sums: &[[M::V; VECTORS]; ROWS],
+    ) {
+        if const { VECTOR >= VECTORS } {
+            return;
         }
-        tile.add_weighted(weighted.multiply_integers(splat(of_row, 0)));
+        // SAFETY: the caller's promise.
+        unsafe {
+            let (at, j) = (VECTOR * LANES, VECTOR % VECTORS);
+            let mut weighted: M::V = load(self.by_column, at);
+            let scales = [load::<M::V>(self.scales[1], at).opaque(), load(self.scales[1], at)];
+            self.scale_twice(sums[0][j], [0, at], scales, &mut weighted);
+            self.scale_twice(sums[1][j], [1, at], scales, &mut weighted);
+            self.scale_twice(sums[2][j], [2, at], scales, &mut weighted);
+            self.scale_twice(sums[3][j], [3, at], scales, &mut weighted);
+            weighted.store(&mut *self.by_column.add(at).cast());
+        }
     }
-}
 
-/// # Safety
-///
-/// `line` holds a whole vector.
-#[inline(always)]
-unsafe fn scale<M: Multiplier, const RESUME: bool>(sum: M::V, a: M::V, b: M::V, line: *const f32) -> M::V {
-    let scaled = M::times_scale(sum, a);
-    // SAFETY: the caller's promise.
-    if RESUME { scaled.mul_add(b, unsafe { load(line, 0) }) } else { scaled * b }
+    /// The order leaves no moment at which a register can change unnoticed. The two results share only the sum, which joins
+    /// the checksum after the first has read it, and they are compared after the first has been stored.
+    ///
+    /// # Safety
+    ///
+    /// The pointers cover `row`, and a vector at `column`.
+    #[inline(always)]
+    unsafe fn scale_twice(
+        &mut self,
+        sum: M::V,
+        [row, column]: [usize; 2],
+        scales: [M::V; 2],
+        weighted: &mut M::V,
+    ) {
+        // SAFETY: the caller's promise.
+        unsafe {
+            let result = self.scale(sum, [row, column], scales[0]).opaque();
+            let sum = sum.opaque();
+            *weighted = weighted.add_integers(sum.multiply_integers(splat(self.of_rows, row))).opaque();
+            let (again, (out, stride)) = (self.scale(sum, [row, column], scales[1]), self.results.out);
+            result.store(&mut *out.add(row * stride + column).cast());
+            self.differences = self.differences.or_difference(result.opaque(), again).opaque();
+        }
+    }
+
+    /// # Safety
+    ///
+    /// As for [`Self::scale_twice`].
+    #[inline(always)]
+    unsafe fn scale(&self, sum: M::V, [row, column]: [usize; 2], of_columns: M::V) -> M::V {
+        let (of_rows, (earlier, stride)) = (self.scales[0], self.results.earlier);
+        // SAFETY: the caller's promise.
+        unsafe {
+            M::times_scale(sum, splat(of_rows, row)).mul_add(
+                if M::V::MANY_REGISTERS { of_columns } else { load(self.scales[1], column) },
+                load(earlier, row * stride + column),
+            )
+        }
+    }
 }
 
 /// # Safety

@@ -12,7 +12,8 @@
 //! A span that holds a value that is not finite, or whose squares overflow, gets a scale of NaN, and so does every
 //! result that it enters.
 //!
-//! A span of bytes is one block. If the last span has at most 64 values it keeps 16 bits, which take as much room and time.
+//! A block of bytes has 128 values, and a span has one, two or four of them. If at most 64 values are left after the last
+//! whole block, they are a span of 16 bits, which takes as much room and time.
 
 mod bytes;
 mod check;
@@ -20,15 +21,17 @@ mod factor_sums;
 mod kernel;
 mod multipliers;
 mod packing;
-mod weighted_sums;
 
 pub use check::WrongProduct;
+use factor_sums::write_sums;
 use multipliers::ByteSums;
+use packing::Room;
 
 use super::Rounding;
-use super::factors::{Factor, Shape};
-use super::packing::Place;
-use crate::{Path, View, ViewMut, dispatch};
+use super::factors::{Factor, PANEL, Shape};
+use super::format::RUN;
+use super::packing::{Place, Runs};
+use crate::{LANES, Path, View, ViewMut, dispatch, tiles, with_room};
 
 /// Part of the numerics: neighbours along the depth that share a scale.
 pub const SPAN: usize = 2 * BLOCK;
@@ -38,8 +41,8 @@ pub(super) const BLOCK_WORDS: usize = BLOCK / 2;
 const SPAN_WORDS: usize = SPAN / 2;
 /// Words in half a block, which is one run.
 const HALF: usize = BLOCK_WORDS / 2;
-/// The row of a span's scales that holds the offsets for bytes that do not go by Winograd's form.
-const PLAIN_OFFSETS: usize = 2;
+/// The most blocks that a span has.
+const SPAN_BLOCKS_MAX: usize = 4;
 
 /// How a matrix becomes a factor.
 #[derive(Clone, Copy)]
@@ -62,7 +65,7 @@ fn parts(shape: Shape) -> impl Iterator<Item = (usize, usize, Shape)> {
         .filter(|part| part.2.depth > 0)
 }
 
-pub(super) fn pack(path: Path, layout: Layout, matrix: View, whole: Place) {
+pub(super) fn pack(path: Path, layout: Layout, matrix: View, whole: Place, runs: Runs) {
     let mut first = 0;
     for (word, scale, shape) in parts(whole.shape) {
         let place = Place { words: &mut whole.words[word..], scales: &mut whole.scales[scale..], shape };
@@ -70,16 +73,52 @@ pub(super) fn pack(path: Path, layout: Layout, matrix: View, whole: Place) {
             Layout::Right => matrix.rows(first..first + shape.depth),
             Layout::Left | Layout::Transposed => matrix.columns(first..first + shape.depth),
         };
-        let sums = ByteSums::on(path, shape.rounding);
-        match (shape.rounding.is_to_bytes(), layout) {
-            (true, Layout::Left) => dispatch!(path, bytes::pack_left(matrix, place, sums)),
-            (true, Layout::Right) => dispatch!(path, bytes::pack_right(matrix, place, sums)),
-            (true, Layout::Transposed) => dispatch!(path, bytes::pack_transposed(matrix, place, sums)),
-            (false, Layout::Left) => dispatch!(path, packing::pack_left(matrix, place)),
-            (false, Layout::Right) => dispatch!(path, packing::pack_right(matrix, place)),
-            (false, Layout::Transposed) => dispatch!(path, packing::pack_transposed(matrix, place)),
-        }
+        with_room(|room| pack_strips(path, layout, matrix, place, runs, room));
         first += shape.depth;
+    }
+}
+
+/// Packs *strips*, which are one span of a few rows or columns. Both runs of one find it in the first-level cache.
+fn pack_strips(path: Path, layout: Layout, matrix: View, whole: Place, runs: Runs, room: &mut Room) {
+    let Place { words, scales, shape } = whole;
+    let (is_bytes, sums) = (shape.rounding.is_to_bytes(), ByteSums::on(path, shape.rounding));
+    let mut pack = |words: &mut [f32], scales: &mut [f32], [first, depth]: [usize; 2], strip: View| {
+        let place = &mut Place {
+            words: &mut words[shape.start_of(first) + depth / shape.block_depth() * shape.block_step..],
+            scales: &mut scales[shape.scale_of(depth / SPAN, first)..],
+            shape,
+        };
+        runs.of(|| match (is_bytes, layout) {
+            (true, Layout::Left) => dispatch!(path, bytes::pack_left(strip, place, sums, room)),
+            (true, Layout::Right) => dispatch!(path, bytes::pack_right(strip, place, sums, room)),
+            (true, Layout::Transposed) => dispatch!(path, bytes::pack_transposed(strip, place, sums, room)),
+            (false, Layout::Left) => dispatch!(path, packing::pack_left(strip, place, room)),
+            (false, Layout::Right) => dispatch!(path, packing::pack_right(strip, place, room)),
+            (false, Layout::Transposed) => dispatch!(path, packing::pack_transposed(strip, place, room)),
+        });
+    };
+    let (spans, width) = (|| tiles(shape.depth, shape.rounding.span()), if is_bytes { LANES } else { RUN });
+    // The order is that in which the matrix lies.
+    if let Layout::Right = layout {
+        for depth in spans() {
+            for panel in tiles(shape.outer, PANEL) {
+                for first in panel.clone().step_by(width) {
+                    let strip = matrix.part(depth.clone(), first..panel.end.min(first + width));
+                    pack(words, scales, [first, depth.start], strip);
+                }
+                write_sums(path, Place { words, scales, shape }, depth.clone(), panel.start);
+            }
+        }
+        return;
+    }
+    for panel in tiles(shape.outer, PANEL) {
+        for first in panel.clone().step_by(LANES) {
+            for depth in spans() {
+                let strip = matrix.part(first..panel.end.min(first + LANES), depth.clone());
+                pack(words, scales, [first, depth.start], strip);
+            }
+        }
+        write_sums(path, Place { words, scales, shape }, 0..shape.depth, panel.start);
     }
 }
 

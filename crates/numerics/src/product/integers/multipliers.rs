@@ -14,10 +14,16 @@ pub(super) trait Multiplier {
     type V: Vector;
     /// Unrolled, a portable kernel takes a minute to compile.
     const IS_UNROLLED: bool = true;
-    /// Whether a word holds four bytes.
-    const BYTES: bool = false;
+    /// If a word holds four bytes, how their sums are kept.
+    const BYTES: Option<ByteSums> = None;
     /// How many of a tile's four rows go by Winograd's form. The best share keeps every port busy.
     const CROSSED_ROWS: usize = 0;
+
+    /// Runs an `#[inline(always)]` closure as a function of its own, with the instructions that this needs.
+    #[inline(always)]
+    fn enter(kernel: impl FnOnce() -> bool) -> bool {
+        path::run_portable(kernel)
+    }
 
     /// As [`Vector::add_word_products`]. Of bytes, those of `a` are unsigned.
     #[inline(always)]
@@ -25,7 +31,7 @@ pub(super) trait Multiplier {
         sum.add_word_products(a, b)
     }
 
-    /// What a sum of bytes starts from.
+    /// What a sum starts from.
     #[inline(always)]
     fn add_offsets(a: Self::V, b: Self::V) -> Self::V {
         a.add_integers(b)
@@ -57,16 +63,21 @@ impl Multiplier for Portable {
 /// How [`multiply`] keeps a sum of bytes, and so what form its offsets must have.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ByteSums {
-    /// As two `i16`.
+    /// As two `i16`, and so is an offset.
     Halves,
-    /// As an `i32`.
+    /// As an `i32`, and so is an offset.
     Whole,
+    /// As an `i32`, with some rows in Winograd's form. The halves of an offset are the sum of the signed run, and that of
+    /// the products of both runs without their bias.
+    Crossed,
 }
 
 impl ByteSums {
     pub fn on(path: Path, rounding: Rounding) -> Self {
-        match (path.instructions(), rounding) {
-            (Instructions::Avx2 | Instructions::Avx512, Rounding::Int7) => Self::Halves,
+        match path.instructions() {
+            _ if rounding == Rounding::Int8 => Self::Whole,
+            Instructions::Avx2 | Instructions::Avx512 => Self::Halves,
+            Instructions::Avx512Bf16 => Self::Crossed,
             _ => Self::Whole,
         }
     }
@@ -78,7 +89,7 @@ pub(super) struct PortableBytes;
 impl Multiplier for PortableBytes {
     type V = Portable;
     const IS_UNROLLED: bool = false;
-    const BYTES: bool = true;
+    const BYTES: Option<ByteSums> = Some(ByteSums::Whole);
 
     #[inline(always)]
     fn add(sum: Portable, a: Portable, b: Portable) -> Portable {
@@ -99,39 +110,14 @@ impl Multiplier for PortableBytes {
 }
 
 pub fn multiply(path: Path, left: Factor, right: Factor, out: ViewMut, resume: bool) {
-    macro_rules! by {
-        ($multiplier:ty) => {
-            path::inlined_once(
-                #[inline(always)]
-                || kernel::multiply::<$multiplier>(left, right, out, resume),
-            )
-        };
-    }
-    use Rounding::{Int7, Int8};
-    match (path.instructions(), left.shape.rounding) {
+    let rounding = left.shape.rounding;
+    let kernel = match (path.instructions(), rounding.is_to_bytes().then(|| ByteSums::on(path, rounding))) {
         #[cfg(target_arch = "x86_64")]
-        (Instructions::Avx2 | Instructions::Avx512, Int8) => unsafe { path::x86::with_avx2(by!(x86::Eight)) },
-        #[cfg(target_arch = "x86_64")]
-        (Instructions::Avx2, Int7) => unsafe { path::x86::with_avx2(by!(x86::Seven<path::x86::Avx2>)) },
-        #[cfg(target_arch = "x86_64")]
-        (Instructions::Avx2, _) => unsafe { path::x86::with_avx2(by!(path::x86::Avx2)) },
-        #[cfg(target_arch = "x86_64")]
-        (Instructions::Avx512, Int7) => unsafe { path::x86::with_avx512(by!(x86::Seven<path::x86::Avx512>)) },
-        #[cfg(target_arch = "x86_64")]
-        (Instructions::Avx512, _) => unsafe { path::x86::with_avx512(by!(path::x86::Avx512)) },
-        #[cfg(target_arch = "x86_64")]
-        (Instructions::Avx512Bf16, Int7) => unsafe { path::x86::with_avx512_vnni(by!(x86::VnniBytes<2>)) },
-        #[cfg(target_arch = "x86_64")]
-        (Instructions::Avx512Vnni | Instructions::Avx512Bf16, Int7 | Int8) => unsafe {
-            path::x86::with_avx512_vnni(by!(x86::VnniBytes<0>))
-        },
-        #[cfg(target_arch = "x86_64")]
-        (Instructions::Avx512Vnni, _) => unsafe { path::x86::with_avx512_vnni(by!(x86::Vnni)) },
-        #[cfg(target_arch = "x86_64")]
-        (Instructions::Avx512Bf16, _) => unsafe { path::x86::with_avx512_vnni(by!(x86::CrossedVnni)) },
-        (_, Int7 | Int8) => path::run_portable(by!(PortableBytes)),
-        _ => path::run_portable(by!(Portable)),
-    }
+        (instructions, sums) if path != Path::PORTABLE => x86::kernel_for(instructions, sums),
+        (_, Some(_)) => kernel::multiply::<PortableBytes>,
+        (_, None) => kernel::multiply::<Portable>,
+    };
+    kernel(left, right, out, resume);
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -140,9 +126,39 @@ mod x86 {
     use std::arch::x86_64::{__m256, __m512};
 
     use super::super::bytes::halves;
-    use super::Multiplier;
-    use crate::Vector;
-    use crate::path::x86::{Avx2, Avx512};
+    use super::{ByteSums, Factor, Instructions, Multiplier, kernel};
+    use crate::path::x86::{Avx2, Avx512, with_avx2, with_avx512, with_avx512_vnni};
+    use crate::{Vector, ViewMut};
+
+    pub fn kernel_for(
+        instructions: Instructions,
+        sums: Option<ByteSums>,
+    ) -> fn(Factor, Factor, ViewMut, bool) {
+        match (instructions, sums) {
+            (Instructions::Avx2, None) => kernel::multiply::<Avx2>,
+            (Instructions::Avx512, None) => kernel::multiply::<Avx512>,
+            (Instructions::Avx512Vnni, None) => kernel::multiply::<Vnni>,
+            (Instructions::Avx512Bf16, None) => kernel::multiply::<CrossedVnni>,
+            (Instructions::Avx2, Some(ByteSums::Halves)) => kernel::multiply::<Seven<Avx2>>,
+            (Instructions::Avx512, Some(ByteSums::Halves)) => kernel::multiply::<Seven<Avx512>>,
+            (Instructions::Avx2 | Instructions::Avx512, Some(_)) => kernel::multiply::<Eight>,
+            (Instructions::Avx512Bf16, Some(ByteSums::Crossed)) => kernel::multiply::<VnniBytes<2>>,
+            (Instructions::Avx512Vnni | Instructions::Avx512Bf16, Some(_)) => {
+                kernel::multiply::<VnniBytes<0>>
+            }
+            (Instructions::Portable, _) => unreachable!("it has its own kernels"),
+        }
+    }
+
+    /// Defines [`Multiplier::enter`].
+    macro_rules! enter {
+        ($with:ident) => {
+            #[inline(always)]
+            fn enter(kernel: impl FnOnce() -> bool) -> bool {
+                unsafe { $with(kernel) }
+            }
+        };
+    }
 
     /// Defines `sum + (a[0] + b[1]) * (a[1] + b[0])`, given the instructions that multiply `x` by `y` and add.
     macro_rules! crossed {
@@ -206,6 +222,7 @@ mod x86 {
     impl Multiplier for Avx2 {
         type V = Self;
         const CROSSED_ROWS: usize = 4;
+        enter!(with_avx2);
 
         #[inline(always)]
         fn add_crossed(sum: Self, [a0, a1]: [Self; 2], [b0, b1]: [Self; 2]) -> Self {
@@ -221,6 +238,7 @@ mod x86 {
     impl Multiplier for Avx512 {
         type V = Self;
         const CROSSED_ROWS: usize = 4;
+        enter!(with_avx512);
 
         #[inline(always)]
         fn add_crossed(sum: Self, [a0, a1]: [Self; 2], [b0, b1]: [Self; 2]) -> Self {
@@ -233,6 +251,7 @@ mod x86 {
 
     impl Multiplier for Vnni {
         type V = Avx512;
+        enter!(with_avx512_vnni);
 
         #[inline(always)]
         fn add(sum: Avx512, a: Avx512, b: Avx512) -> Avx512 {
@@ -246,6 +265,7 @@ mod x86 {
     impl Multiplier for CrossedVnni {
         type V = Avx512;
         const CROSSED_ROWS: usize = 2;
+        enter!(with_avx512_vnni);
 
         #[inline(always)]
         fn add(sum: Avx512, a: Avx512, b: Avx512) -> Avx512 {
@@ -283,10 +303,11 @@ mod x86 {
     pub struct Seven<V>(V);
 
     macro_rules! seven {
-        ($vector:ident, $add:ident, $($register:tt),*) => {
+        ($vector:ident, $with:ident, $add:ident, $($register:tt),*) => {
             impl Multiplier for Seven<$vector> {
                 type V = $vector;
-                const BYTES: bool = true;
+                const BYTES: Option<ByteSums> = Some(ByteSums::Halves);
+                enter!($with);
 
                 #[inline(always)]
                 fn add(sum: $vector, a: $vector, b: $vector) -> $vector {
@@ -305,15 +326,16 @@ mod x86 {
             }
         };
     }
-    seven!(Avx2, bytes_avx2, 0, 1);
-    seven!(Avx512, bytes_avx512, 0);
+    seven!(Avx2, with_avx2, bytes_avx2, 0, 1);
+    seven!(Avx512, with_avx512, bytes_avx512, 0);
 
     /// Widens each product of 8 bits.
     pub struct Eight;
 
     impl Multiplier for Eight {
         type V = Avx2;
-        const BYTES: bool = true;
+        const BYTES: Option<ByteSums> = Some(ByteSums::Whole);
+        enter!(with_avx2);
 
         #[inline(always)]
         fn add(sum: Avx2, a: Avx2, b: Avx2) -> Avx2 {
@@ -326,8 +348,9 @@ mod x86 {
 
     impl<const CROSSED: usize> Multiplier for VnniBytes<CROSSED> {
         type V = Avx512;
-        const BYTES: bool = true;
+        const BYTES: Option<ByteSums> = Some(if CROSSED > 0 { ByteSums::Crossed } else { ByteSums::Whole });
         const CROSSED_ROWS: usize = CROSSED;
+        enter!(with_avx512_vnni);
 
         #[inline(always)]
         fn add(sum: Avx512, a: Avx512, b: Avx512) -> Avx512 {
