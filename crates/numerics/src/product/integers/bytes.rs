@@ -17,9 +17,9 @@
 //!   `vpmaddubsw` cannot saturate.
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
-use super::kernel::load;
 use super::multipliers::ByteSums;
 use super::packing::{Room, SHIFTER, STRIP_STEP, padded_to, transpose_runs};
+use super::tiles::load;
 use super::{BLOCK_WORDS, HALF, SPAN};
 use crate::prefetch::prefetch_line;
 use crate::product::Rounding;

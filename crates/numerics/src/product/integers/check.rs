@@ -13,17 +13,67 @@
 //! - A product that fails it does not return, so no caller can forget to look.
 #![allow(clippy::needless_range_loop)]
 
+use std::ops::Range;
+
+use super::SPAN_BLOCKS_MAX;
+use super::bytes::{BIAS_OF_SEVEN, halves};
 use super::factor_sums::{LINES, Sums, Weights, only_within};
-use crate::product::factors::PANEL;
+use super::multipliers::ByteSums;
+use super::tiles::ROWS;
+use crate::product::factors::{Factor, PANEL, SCALE_ROWS};
 use crate::{LANES, Vector};
 
 /// The payload of the panic with which a product of integers ends if it has failed its check.
 #[derive(Clone, Copy, Debug)]
 pub struct WrongProduct;
 
-/// The check of one piece.
+/// What lies beside the words of one factor of a piece.
+pub(super) struct Side<'a> {
+    /// At least a panel's, and then the further rows of the span's sections, which have this length.
+    pub scales: &'a [f32],
+    row_len: usize,
+    sums: Sums<'a>,
+    weights: &'a Weights,
+    /// Its rows or columns.
+    count: usize,
+}
+
+impl<'a> Side<'a> {
+    #[inline(always)]
+    pub fn of(
+        Factor { scales, shape, .. }: &Factor<'a>,
+        section: usize,
+        outer: &Range<usize>,
+        sums: Sums<'a>,
+    ) -> Self {
+        let scales = &scales[shape.scale_of(section, outer.start)..];
+        assert!(scales.len() >= PANEL);
+        Self {
+            scales,
+            row_len: shape.scales_to_offsets,
+            sums,
+            weights: Weights::of(shape),
+            count: outer.len(),
+        }
+    }
+
+    /// It includes the rows that only fill up a tile.
+    #[cold]
+    pub fn has_nan(&self) -> bool {
+        self.scales[..self.count.next_multiple_of(ROWS)].iter().any(|scale| scale.is_nan())
+    }
+
+    #[inline(always)]
+    fn offsets<V: Vector>(&self, section: usize, line: usize) -> V {
+        V::read(&self.scales[(section * SCALE_ROWS + 1) * self.row_len..][..PANEL], line * LANES)
+    }
+}
+
+/// What the sums of one piece start from, and what they add up to.
 #[repr(C, align(64))]
 pub(super) struct Check {
+    /// Of the rows and of the columns: for each block if sums are kept in halves, or else for the plain form and for Winograd's.
+    pub offsets: [[[f32; PANEL]; 2]; SPAN_BLOCKS_MAX],
     /// The weights of its rows, and zeros after them.
     pub of_rows: [f32; PANEL],
     /// For each column, its sums times the weights of their rows.
@@ -34,29 +84,67 @@ pub(super) struct Check {
 
 impl Check {
     #[inline(always)]
-    pub fn new<V: Vector>(of_rows: &Weights, height: usize) -> Self {
-        let mut check = Self { of_rows: [0.0; PANEL], by_column: [0.0; PANEL], differences: [0.0; LANES] };
-        for line in 0..LINES {
-            only_within::<V>(&of_rows.low, line, &(0..height)).write(&mut check.of_rows, line * LANES);
+    pub fn new() -> Self {
+        Self {
+            offsets: [[[0.0; PANEL]; 2]; _],
+            of_rows: [0.0; PANEL],
+            by_column: [0.0; PANEL],
+            differences: [0.0; LANES],
         }
-        check
     }
 
-    /// Whether the first `width` columns were right, given both factors' sums over so many sections.
+    /// For a piece of so many whole blocks.
     #[inline(always)]
-    pub fn passes<V: Vector>(
-        &self,
-        (of_columns, width): (&Weights, usize),
-        [left, right]: [Sums; 2],
-        sections: usize,
-    ) -> bool {
+    pub fn begin<V: Vector>(&mut self, sides: &[Side; 2], sums: Option<ByteSums>, blocks: usize) {
+        let zero = V::splat(0.0);
+        zero.store(&mut self.differences);
+        for line in 0..LINES {
+            only_within::<V>(&sides[0].weights.low, line, &(0..sides[0].count))
+                .write(&mut self.of_rows, line * LANES);
+            zero.write(&mut self.by_column, line * LANES);
+        }
+        for side in 0..2 {
+            for line in 0..LINES {
+                let (of, at, [mut plain, mut crossed]) = (&sides[side], line * LANES, [zero; 2]);
+                match sums {
+                    None if blocks > 0 => crossed = of.offsets(0, line),
+                    None => {}
+                    Some(ByteSums::Halves) => {
+                        for block in 0..blocks {
+                            of.offsets::<V>(block, line).write(&mut self.offsets[block][side], at);
+                        }
+                        continue;
+                    }
+                    Some(ByteSums::Whole) => {
+                        for block in 0..blocks {
+                            plain = plain.add_integers(of.offsets(block, line));
+                        }
+                    }
+                    Some(ByteSums::Crossed) => {
+                        for block in 0..blocks {
+                            plain =
+                                plain.add_word_products(of.offsets(block, line), halves(-BIAS_OF_SEVEN, 0));
+                            crossed = crossed
+                                .add_word_products(of.offsets(block, line), halves(-2 * BIAS_OF_SEVEN, -1));
+                        }
+                    }
+                }
+                plain.write(&mut self.offsets[0][side], at);
+                crossed.write(&mut self.offsets[1][side], at);
+            }
+        }
+    }
+
+    /// Whether all sums over so many sections were right.
+    #[inline(always)]
+    pub fn passes<V: Vector>(&self, [left, right]: &[Side; 2], sections: usize) -> bool {
         let (mut found, mut expected) = (V::splat(0.0), V::splat(0.0));
         for line in 0..LINES {
-            let weights = only_within(&of_columns.low, line, &(0..width));
+            let weights = only_within(&right.weights.low, line, &(0..right.count));
             found = found.add_integers(V::read(&self.by_column, line * LANES).multiply_integers(weights));
         }
         for half in 0..2 * sections {
-            let (left, right) = (left.half(half / 2, half % 2), right.half(half / 2, half % 2));
+            let (left, right) = (left.sums.half(half / 2, half % 2), right.sums.half(half / 2, half % 2));
             for line in 0..LINES {
                 expected = expected.add_integers(
                     V::read(left, line * LANES).multiply_integers(V::read(right, line * LANES)),
@@ -74,11 +162,10 @@ mod tests {
     use std::cell::Cell;
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
-    use super::super::multipliers::{ByteSums, Multiplier, PortableBytes};
-    use super::super::{kernel, multiply};
+    use super::super::multipliers::{Multiplier, PortableBytes};
+    use super::super::{multiply, pieces};
     use super::*;
     use crate::path::Portable;
-    use crate::product::factors::Factor;
     use crate::{Left, Path, Products, Random, Right, Rounding, View, ViewMut};
 
     /// Sizes that leave a partial tile, panel and span.
@@ -243,7 +330,7 @@ mod tests {
     fn wrong_multiplications_that_cancel_are_caught() {
         let (left, right) = factors(Products { path: Path::PORTABLE, rounding: Rounding::Int16 }, &values());
         let (left, right) = (left.all().0, right.all().0);
-        let found = checked(left, right, |out| kernel::multiply::<Cancelling>(left, right, out, false));
+        let found = checked(left, right, |out| pieces::multiply::<Cancelling>(left, right, out, false));
         assert!(
             found.is_none() || found == product(Path::PORTABLE, left, right),
             "a wrong product has passed"
@@ -277,7 +364,7 @@ mod tests {
         let (left, right) = (left.all().0, right.all().0);
         let erring_after = |counts| {
             BEFORE_OPPOSITES.set(counts);
-            checked(left, right, |out| kernel::multiply::<Opposites>(left, right, out, false))
+            checked(left, right, |out| pieces::multiply::<Opposites>(left, right, out, false))
         };
         let (expected, sums) = (erring_after([-1; 2]).unwrap(), -1 - BEFORE_OPPOSITES.get()[0]);
         for counts in (0..sums).flat_map(|down| [[0, down], [sums / 3, down]]) {
@@ -298,7 +385,7 @@ mod tests {
         (left.shape.depth, right.shape.depth) = (depth, depth);
         let erring_after = |counts| {
             RIGHT_BEFORE.set(counts);
-            checked(left, right, |out| kernel::multiply::<Faulty<M>>(left, right, out, false))
+            checked(left, right, |out| pieces::multiply::<Faulty<M>>(left, right, out, false))
         };
         let expected = erring_after([-1; 2]).unwrap();
         for (kind, all) in RIGHT_BEFORE.get().map(|count| -1 - count).into_iter().enumerate() {

@@ -11,7 +11,8 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 
 use super::bytes::{bias_of, flip_signs, halves};
-use super::kernel::{load, start_of};
+use super::pieces::start_of;
+use super::tiles::load;
 use super::{BLOCK_WORDS, HALF, SPAN, SPAN_BLOCKS_MAX, SPAN_WORDS, WrongProduct, blocks_and_rest};
 use crate::product::factors::{Factor, PANEL, SCALE_ROWS, Shape};
 use crate::product::packing::Place;

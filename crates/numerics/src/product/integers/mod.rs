@@ -18,9 +18,10 @@
 mod bytes;
 mod check;
 mod factor_sums;
-mod kernel;
 mod multipliers;
 mod packing;
+mod pieces;
+mod tiles;
 
 pub use check::WrongProduct;
 use factor_sums::write_sums;
@@ -31,7 +32,7 @@ use super::Rounding;
 use super::factors::{Factor, PANEL, Shape};
 use super::format::RUN;
 use super::packing::{Place, Runs};
-use crate::{LANES, Path, View, ViewMut, dispatch, tiles, with_room};
+use crate::{LANES, Path, View, ViewMut, dispatch, with_room};
 
 /// Part of the numerics: neighbours along the depth that share a scale.
 pub const SPAN: usize = 2 * BLOCK;
@@ -97,11 +98,12 @@ fn pack_strips(path: Path, layout: Layout, matrix: View, whole: Place, runs: Run
             (false, Layout::Transposed) => dispatch!(path, packing::pack_transposed(strip, place, room)),
         });
     };
-    let (spans, width) = (|| tiles(shape.depth, shape.rounding.span()), if is_bytes { LANES } else { RUN });
+    let (spans, width) =
+        (|| crate::tiles(shape.depth, shape.rounding.span()), if is_bytes { LANES } else { RUN });
     // The order is that in which the matrix lies.
     if let Layout::Right = layout {
         for depth in spans() {
-            for panel in tiles(shape.outer, PANEL) {
+            for panel in crate::tiles(shape.outer, PANEL) {
                 for first in panel.clone().step_by(width) {
                     let strip = matrix.part(depth.clone(), first..panel.end.min(first + width));
                     pack(words, scales, [first, depth.start], strip);
@@ -111,7 +113,7 @@ fn pack_strips(path: Path, layout: Layout, matrix: View, whole: Place, runs: Run
         }
         return;
     }
-    for panel in tiles(shape.outer, PANEL) {
+    for panel in crate::tiles(shape.outer, PANEL) {
         for first in panel.clone().step_by(LANES) {
             for depth in spans() {
                 let strip = matrix.part(first..panel.end.min(first + LANES), depth.clone());

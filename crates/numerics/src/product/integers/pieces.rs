@@ -1,0 +1,196 @@
+//! The outer loops of a product of integers, which cut it into *pieces*: a panel of rows times a panel of columns, over one span.
+//!
+//! Between spans a sum rests in `out`, so the order of the loops changes no bit.
+
+use std::ops::Range;
+
+use super::check::{Check, Side, WrongProduct};
+use super::factor_sums::{LINES, Sums, audit, words_in};
+use super::multipliers::{ByteSums, Multiplier};
+use super::tiles::{ROWS, Tiles, width_of};
+use super::{BLOCK, BLOCK_WORDS, SPAN, blocks_and_rest};
+use crate::prefetch::{Upcoming, prefetch_line};
+use crate::product::factors::{Factor, PANEL, SCALE_ROWS};
+use crate::{LANES, Matrix, Path, Vector, ViewMut, dispatch, tiles, with_room};
+
+/// So many words of so many rows of the left factor stay in the second-level cache while the right one streams past.
+const CACHED_WORDS: usize = 256;
+const CACHED_ROWS: usize = 256;
+
+/// All that the outer loops need of a [`Multiplier`], so that they are compiled once.
+#[derive(Clone, Copy)]
+struct Kernel {
+    run: unsafe fn(&Tiles, &mut Check),
+    sums: Option<ByteSums>,
+    has_many_registers: bool,
+}
+
+pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, out: ViewMut, resume: bool) {
+    #[allow(unsafe_code)]
+    // SAFETY: it is only called as an `unsafe fn`, with the same promise.
+    let run = |tiles: &Tiles, check: &mut Check| unsafe { tiles.run::<M>(check) };
+    by_pieces(
+        Kernel { run, sums: M::BYTES, has_many_registers: M::V::MANY_REGISTERS },
+        left,
+        right,
+        out,
+        resume,
+    );
+}
+
+fn by_pieces(kernel: Kernel, left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
+    let (a, b, upcoming, path) = (left.shape, right.shape, &*Upcoming::of_this_thread(), Path::chosen());
+    let (mut left_room, mut right_room, step, check) =
+        (None, None, a.rounding.span() / SPAN, &mut Check::new());
+    for cached in tiles(a.depth.div_ceil(SPAN), CACHED_WORDS * a.values_per_word / SPAN) {
+        for band in tiles(a.outer, CACHED_ROWS) {
+            for columns in tiles(b.outer, PANEL) {
+                for row in band.clone().step_by(PANEL) {
+                    let (rows, mut sections) = (row..band.end.min(row + PANEL), 0..cached.start);
+                    while sections.end < cached.end {
+                        sections = sections.end..cached.end.min(sections.end + step);
+                        let (blocks, rest) = match kernel.sums {
+                            Some(_) => (sections.len(), 0),
+                            None => blocks_and_rest(words_in(&a, sections.start)),
+                        };
+                        // Weights come from memory, and a panel's first rows would wait for them.
+                        let next = match sections.end < cached.end {
+                            true => (row == band.start).then_some((sections.end, columns.start)),
+                            false => (rows.end == band.end).then_some((cached.start, columns.end)),
+                        };
+                        let next = next.map_or((std::ptr::null(), 0), |(section, column)| {
+                            prefetch_scales(&right, section..section + step, column);
+                            (right.words.as_ptr().wrapping_add(start_of(&right, section, column)), blocks)
+                        });
+                        let sides = [
+                            Side::of(
+                                &left,
+                                sections.start,
+                                &rows,
+                                Sums::of(&left, &sections, row, &mut left_room),
+                            ),
+                            Side::of(
+                                &right,
+                                sections.start,
+                                &columns,
+                                Sums::of(&right, &sections, columns.start, &mut right_room),
+                            ),
+                        ];
+                        let tiles = Tiles {
+                            words: [(&left, &rows), (&right, &columns)].map(|(factor, outer)| {
+                                words_of(factor, sections.start, outer, blocks + usize::from(rest > 0))
+                            }),
+                            scales: [sides[0].scales.as_ptr(), sides[1].scales.as_ptr()],
+                            is_transposed: a.word_step > 1,
+                            left_block_step: a.block_step,
+                            blocks,
+                            rest,
+                            start: [0; 2],
+                            end: [0; 2],
+                            is_wide: columns.len() > PANEL / 2,
+                            out: std::ptr::null_mut(),
+                            stride: 0,
+                            resume: resume || sections.start > 0,
+                            fetches_out: sections.start == cached.start && (resume || sections.start > 0),
+                            next,
+                            upcoming,
+                        };
+                        dispatch!(path, Check::begin(check, &sides, kernel.sums, blocks));
+                        kernel.cover(tiles, out.part_mut(rows.clone(), columns.clone()), check);
+                        // Integers that come from a NaN may be any, and their sums overflow. The step is refused anyway.
+                        if !dispatch!(path, Check::passes(check, &sides, sections.len()))
+                            && !sides.iter().any(Side::has_nan)
+                        {
+                            std::panic::resume_unwind(Box::new(WrongProduct));
+                        }
+                        // After their last use, the words are still in the first-level cache.
+                        if columns.end == b.outer {
+                            audit(&left, sections.clone(), row);
+                        }
+                        if rows.end == a.outer {
+                            audit(&right, sections.clone(), columns.start);
+                        }
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// Those of one span of a panel.
+///
+/// # Panics
+///
+/// Unless the factor has so many blocks for all tiles that reach into `outer`.
+#[inline(always)]
+fn words_of(factor: &Factor, section: usize, outer: &Range<usize>, blocks: usize) -> *const f32 {
+    let (shape, words) = (&factor.shape, &factor.words[start_of(factor, section, outer.start)..]);
+    let last = match shape.word_step {
+        1 => outer.len().next_multiple_of(ROWS) * BLOCK_WORDS,
+        _ => BLOCK_WORDS * PANEL,
+    };
+    assert!((blocks - 1) * shape.block_step + last <= words.len() && outer.len() <= PANEL);
+    words.as_ptr()
+}
+
+#[derive(Default)]
+struct Spare(Matrix);
+
+impl Kernel {
+    /// Computes all of a piece. Tiles that overhang `out` are finished in a spare matrix.
+    #[inline(always)]
+    #[allow(unsafe_code)]
+    fn cover(self, mut tiles: Tiles, mut out: ViewMut, check: &mut Check) {
+        let (height, width, tile_width) =
+            (out.height(), out.width(), width_of(self.has_many_registers, tiles.is_wide));
+        let whole = [height / ROWS * ROWS, width & !(tile_width - 1)];
+        let mut run = |tiles: &mut Tiles, start: [usize; 2], out: ViewMut| {
+            assert!((out.height() - 1) * out.stride + out.width() <= out.values.len());
+            (tiles.start, tiles.end) = (start, [start[0] + out.height(), start[1] + out.width()]);
+            (tiles.out, tiles.stride) = (out.values.as_mut_ptr(), out.stride);
+            // SAFETY: `out` is made of whole tiles within the panels, which `words_of` and `Side::of` have found the factors to hold.
+            unsafe { (self.run)(tiles, check) };
+        };
+        if whole[0] > 0 && whole[1] > 0 {
+            run(&mut tiles, [0, 0], out.part_mut(0..whole[0], 0..whole[1]));
+        }
+        if whole == [height, width] {
+            return;
+        }
+        tiles.next.1 = 0;
+        for (rows, columns) in [(0..whole[0], whole[1]..width), (whole[0]..height, 0..width)] {
+            if rows.is_empty() || columns.is_empty() {
+                continue;
+            }
+            with_room(|Spare(room)| {
+                let mut spare = room
+                    .zeroed(rows.len().next_multiple_of(ROWS), columns.len().next_multiple_of(tile_width));
+                let mut out = out.part_mut(rows.clone(), columns.clone());
+                for row in 0..if tiles.resume { rows.len() } else { 0 } {
+                    spare.row_mut(row)[..columns.len()].copy_from_slice(out.row(row));
+                }
+                run(&mut tiles, [rows.start, columns.start], spare.view_mut());
+                for row in 0..rows.len() {
+                    out.row_mut(row).copy_from_slice(&spare.row(row)[..columns.len()]);
+                }
+            });
+        }
+    }
+}
+
+/// The scales, offsets and sums of one span of a panel. They may lie past the factor's end.
+#[inline(always)]
+fn prefetch_scales(factor: &Factor, sections: Range<usize>, first: usize) {
+    let scales = factor.scales.as_ptr().wrapping_add(factor.shape.scale_of(sections.start, first));
+    for row in 0..sections.len() * SCALE_ROWS {
+        for line in 0..LINES {
+            prefetch_line(scales.wrapping_add(row * factor.shape.scales_to_offsets + line * LANES));
+        }
+    }
+}
+
+#[inline(always)]
+pub(super) fn start_of(factor: &Factor, section: usize, first: usize) -> usize {
+    let blocks = if factor.shape.rounding.is_to_bytes() { 1 } else { SPAN / BLOCK };
+    factor.shape.start_of(first) + section * blocks * factor.shape.block_step
+}
