@@ -258,6 +258,27 @@ mod tests {
         }
     }
 
+    /// It errs in the given run. Each run counts down.
+    #[inline(always)]
+    fn overwrite_with<V: Vector>(row: &mut [f32], [wrong, run]: &mut [usize; 2]) -> bool {
+        let (mut writer, mut values) = (Overwriter::<V>::new(), [f32::NAN; 3 * LANES]);
+        values[*wrong] = f32::from_bits(values[*wrong].to_bits() ^ u32::from(*run == 1) << (*wrong % 32));
+        *run = run.saturating_sub(1);
+        for_lanes!(row.len(), |at| writer.write(V::read(&values, at), row, at));
+        writer.has_changed()
+    }
+
+    #[test]
+    fn one_wrong_bit_in_either_run_of_overwriting_is_caught_unless_it_is_not_written() {
+        for (path, len) in Path::available().into_iter().flat_map(|path| [5, 32, 41].map(|len| (path, len))) {
+            for mut fault in (0..3 * LANES).flat_map(|wrong| [[wrong, 0], [wrong, 1], [wrong, 2]]) {
+                let (mut row, is_wrong) = (vec![7.0; len], fault[0] < len && fault[1] > 0);
+                let work = || overwrite_twice(|| dispatch!(path, overwrite_with(&mut row, &mut fault)));
+                assert_eq!(is_caught(work), is_wrong, "{path} {len} {}", fault[0]);
+            }
+        }
+    }
+
     /// A bit that flips in a register which holds a constant changes one lane of all later vectors.
     #[test]
     fn one_bit_of_one_value_or_of_a_whole_lane_is_caught_in_either_run() {
