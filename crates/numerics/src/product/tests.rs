@@ -221,6 +221,29 @@ fn packing_part_by_part_gives_the_same_products_as_packing_the_whole() {
     }
 }
 
+/// Weights are compared with a second packing by a checksum of all their memory.
+#[test]
+fn what_was_packed_before_leaves_no_trace_in_a_new_factor() {
+    for rounding in [Rounding::Int7By256, Rounding::Int8, Rounding::Int16, Rounding::Bf16] {
+        let products = Products { path: Path::chosen(), rounding };
+        let checksum_of = |seed, rows: usize, columns| {
+            let (values, [mut plain, mut transposed]) =
+                (normals(seed, "a", rows * columns, 0), <[Right; 2]>::default());
+            plain.pack(products, View::new(&values, columns));
+            transposed.pack_transposed(products, View::new(&values, columns));
+            let mut checksum = crate::Checksum::default();
+            plain.add_to(&mut checksum);
+            transposed.add_to(&mut checksum);
+            checksum
+        };
+        for (rows, columns) in [(5, 16), (5, 200), (150, 70)] {
+            let [first, second] =
+                [2, 3].map(|seed| (checksum_of(seed, 256, 256), checksum_of(1, rows, columns)).1);
+            assert_eq!(first, second, "{rounding:?} {rows} {columns}");
+        }
+    }
+}
+
 #[test]
 fn integers_are_closer_than_bfloat16() {
     let (rows, columns) = (normals(1, "a", 64 * 200, -20), normals(1, "b", 64 * 200, 7));

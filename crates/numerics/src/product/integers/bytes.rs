@@ -18,7 +18,7 @@
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
 use super::multipliers::ByteSums;
-use super::packing::{Room, SHIFTER, STRIP_STEP, padded_to, transpose_runs};
+use super::packing::{Room, SHIFTER, STRIP_STEP, padded_to, room_for_rows, transpose_runs};
 use super::tiles::load;
 use super::{BLOCK_WORDS, HALF, SPAN};
 use crate::prefetch::prefetch_line;
@@ -338,7 +338,7 @@ pub(super) fn pack_transposed<V: Vector>(
 ) -> bool {
     let (format, mut writers) = (Format::of(shape, sums), [Overwriter::<V>::new(), Overwriter::new()]);
     let blocks = strip.width().div_ceil(SPAN);
-    let by_rows = by_rows.flat(blocks * STRIP_STEP);
+    let by_rows = room_for_rows(&strip, blocks, by_rows);
     pack_strip(strip, (format, shape), (by_rows, STRIP_STEP), scales, [padded, rotated], &mut writers);
     let [_, writer] = writers;
     transpose_runs(by_rows, 2 * blocks, words, writer)

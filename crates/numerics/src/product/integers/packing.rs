@@ -157,11 +157,21 @@ pub(super) fn pack_transposed<V: Vector>(
         prefetch_line(words.as_ptr().wrapping_add(word * PANEL));
     }
     let (by_rows, mut writers) =
-        (room.by_rows.flat(SPAN / BLOCK * STRIP_STEP), [Overwriter::<V>::new(), Overwriter::new()]);
+        (room_for_rows(&strip, SPAN / BLOCK, &mut room.by_rows), [Overwriter::<V>::new(), Overwriter::new()]);
     let scales = (&mut **scales, shape.scales_to_offsets);
     pack_strip(strip, (by_rows, STRIP_STEP), scales, &mut room.padded, &mut writers);
     let [_, writer] = writers;
     transpose_runs(by_rows, strip.width().div_ceil(RUN), words, writer)
+}
+
+/// For so many blocks of a strip's words. Rows that it lacks become padding, which a checksum of weights reads too.
+#[inline(always)]
+pub(super) fn room_for_rows<'a>(strip: &View, blocks: usize, room: &'a mut Matrix) -> &'a mut [f32] {
+    let words = room.flat(blocks * STRIP_STEP);
+    if strip.height() < LANES {
+        words.fill(0.0);
+    }
+    words
 }
 
 /// Writes so many runs of a strip's words to a panel.
