@@ -34,6 +34,17 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
     };
 }
 
+/// [`prefetch_line`] into the second-level cache alone.
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+fn prefetch_far<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: as above.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(address.cast())
+    };
+}
+
 /// Has this thread's next products fetch `parts` little by little, since they leave the memory idle. The latest request is
 /// served first, and the oldest are forgotten.
 #[inline]
@@ -72,17 +83,13 @@ impl Upcoming {
 
     /// Starts fetching one run into the second-level cache, if any is left.
     #[inline(always)]
-    #[allow(unsafe_code, unused_variables)]
     pub fn fetch_run(&self) {
         let Some(count) = self.count.get().checked_sub(1) else { return };
         let run = self.runs[self.top.get() % RUNS_MAX].get();
         self.top.set((self.top.get() + RUNS_MAX - 1) % RUNS_MAX);
         self.count.set(count);
-        #[cfg(target_arch = "x86_64")]
         for line in 0..RUN_BYTES / LINE_BYTES {
-            use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-            // SAFETY: as in `prefetch_line`.
-            unsafe { _mm_prefetch::<_MM_HINT_T1>(run.wrapping_add(line * LINE_BYTES).cast()) };
+            prefetch_far(run.wrapping_add(line * LINE_BYTES));
         }
     }
 }

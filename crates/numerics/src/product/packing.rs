@@ -26,12 +26,15 @@ pub(super) enum Runs {
 }
 
 impl Runs {
-    /// `kernel` is as for [`overwrite_twice`].
+    /// `kernel` is as for [`overwrite_twice`], and is told whether this is its last run.
     #[inline(always)]
-    pub fn of(self, mut kernel: impl FnMut() -> bool) {
+    pub fn of(self, mut kernel: impl FnMut(bool) -> bool) {
         match self {
-            Self::One => _ = kernel(),
-            Self::Two => overwrite_twice(kernel),
+            Self::One => _ = kernel(true),
+            Self::Two => {
+                let mut has_run = false;
+                overwrite_twice(|| kernel(std::mem::replace(&mut has_run, true)));
+            }
         }
     }
 }
@@ -65,13 +68,13 @@ pub(super) fn transposed(products: Products, matrix: View, mut right: Place, run
         return integers::pack(products.path, Layout::Transposed, matrix, right, runs);
     }
     for first_row in (0..matrix.height()).step_by(LANES) {
-        runs.of(|| with_format!(products, by_squares(matrix, first_row, &mut right)));
+        runs.of(|_| with_format!(products, by_squares(matrix, first_row, &mut right)));
     }
 }
 
 fn by_bands(products: Products, matrix: View, [mut left, mut right]: [Option<Place>; 2], runs: Runs) {
     for pairs in tiles(matrix.height().div_ceil(2), CACHED_VALUES.div_ceil(2 * matrix.width().max(1))) {
-        runs.of(|| match (&mut left, &mut right) {
+        runs.of(|_| match (&mut left, &mut right) {
             (Some(left), None) => with_format!(products, by_row_pairs(matrix, &pairs, Some(left), None)),
             (None, Some(right)) => with_format!(products, by_row_pairs(matrix, &pairs, None, Some(right))),
             (Some(left), Some(right)) => {

@@ -297,7 +297,7 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn max_magnitude_of_numbers(self, other: Self) -> Self {
+    fn larger_magnitude(self, other: Self) -> Self {
         unsafe { Self(_mm512_range_ps::<0b1011>(self.0, other.0)) }
     }
 

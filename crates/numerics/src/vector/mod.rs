@@ -154,10 +154,10 @@ pub trait Vector:
     /// The larger of `self`, which has no sign, and the magnitude of `other`. A NaN is larger than any number.
     fn max_magnitude(self, other: Self) -> Self;
 
-    /// As [`Self::max_magnitude`] for numbers. A NaN may be lost.
+    /// The larger of the two magnitudes. A NaN may be lost.
     #[inline(always)]
-    fn max_magnitude_of_numbers(self, other: Self) -> Self {
-        self.max_magnitude(other)
+    fn larger_magnitude(self, other: Self) -> Self {
+        Self::splat(0.0).max_magnitude(self).max_magnitude(other)
     }
 
     /// The sum of all lanes as integers. Wraps.

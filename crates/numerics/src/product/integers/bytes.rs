@@ -103,9 +103,9 @@ impl<V: Vector> Sizes<V> {
             );
             self.largest = self.largest.max(low.max(high));
         } else {
-            for byte in 0..4 {
-                self.largest = self.largest.max_magnitude_of_numbers(word[byte]);
-            }
+            // A chain through all four would wait for each in turn.
+            let larger = a.larger_magnitude(b).max(c.larger_magnitude(d));
+            self.largest = self.largest.max(larger);
         }
         for byte in 0..4 {
             self.squares[byte / 2] = word[byte].mul_add(word[byte], self.squares[byte / 2]);
@@ -344,34 +344,36 @@ pub(super) fn pack_transposed<V: Vector>(
     transpose_runs(by_rows, 2 * blocks, words, writer)
 }
 
-/// One span of sixteen columns.
+/// One span of sixteen columns. `to_next` is as for [16 bits](super::packing::pack_right).
 #[inline(always)]
 pub(super) fn pack_right<V: Vector>(
     strip: View,
     Place { words, scales, shape }: &mut Place,
     sums: ByteSums,
     Room { padded, rotated, .. }: &mut Room,
+    to_next: Option<usize>,
 ) -> bool {
     let (format, blocks) = (Format::of(shape, sums), strip.height().div_ceil(SPAN));
     let (biased_run, signed_run) = (1 - format.signed_run % 2, format.signed_run % 2);
     let (rotated, mut scale, mut writer) = (room_for(blocks, rotated), Scale::<V>::new(), Overwriter::new());
     for block in 0..blocks {
-        for word in block * BLOCK_WORDS..(block + 1) * BLOCK_WORDS {
-            prefetch_line(words.as_ptr().wrapping_add(word * PANEL));
-        }
         let part = padded_to::<V>(
             strip.rows(block * SPAN..strip.height().min((block + 1) * SPAN)),
             SPAN,
             LANES,
             padded,
         );
-        format.widen(&mut scale, rotate_columns(format, part, &mut rotated[block]));
+        format.widen(&mut scale, rotate_columns(format, part, &mut rotated[block], to_next.is_some()));
     }
     let per_scale = format.write_scale(scale, scales, &mut writer);
     for block in 0..blocks {
         let (words, mut totals) =
             (&mut words[block * shape.block_step..][..(BLOCK_WORDS - 1) * PANEL + LANES], Totals::new());
         for word in 0..HALF {
+            if let Some(to_next) = to_next {
+                prefetch_line(words.as_ptr().wrapping_add(to_next + word * PANEL));
+                prefetch_line(words.as_ptr().wrapping_add(to_next + (HALF + word) * PANEL));
+            }
             let runs = [&rotated[block][word][biased_run], &rotated[block][word][signed_run]];
             let [biased, signed] = format.round(runs, per_scale, &mut totals);
             writer.write(biased, words, (biased_run * HALF + word) * PANEL);
@@ -384,17 +386,17 @@ pub(super) fn pack_right<V: Vector>(
 
 /// Reads each row of `part` only once, since rows that are a power of two apart evict each other from the cache.
 #[inline(always)]
-fn rotate_columns<V: Vector>(format: Format, part: View, rotated: &mut Rotated) -> Sizes<V> {
+fn rotate_columns<V: Vector>(format: Format, part: View, rotated: &mut Rotated, fetches: bool) -> Sizes<V> {
     let (values, mut sizes) = (&part.values[..(SPAN - 1) * part.stride + LANES], Sizes::new());
     for first in (0..HALF / 2).step_by(2) {
         // SAFETY: `values` was just cut after the block's last row.
         unsafe {
             let rows = values.as_ptr().add(first * part.stride);
             // Unrolled by hand, so that the signs cost nothing.
-            rotate_byte::<V, 0>(rows, part.stride, first, rotated);
-            rotate_byte::<V, 1>(rows, part.stride, first, rotated);
-            rotate_byte::<V, 2>(rows, part.stride, first, rotated);
-            rotate_byte::<V, 3>(rows, part.stride, first, rotated);
+            rotate_byte::<V, 0>(rows, part.stride, first, rotated, fetches);
+            rotate_byte::<V, 1>(rows, part.stride, first, rotated, fetches);
+            rotate_byte::<V, 2>(rows, part.stride, first, rotated, fetches);
+            rotate_byte::<V, 3>(rows, part.stride, first, rotated, fetches);
         }
     }
     for run in 0..2 {
@@ -405,6 +407,18 @@ fn rotate_columns<V: Vector>(format: Format, part: View, rotated: &mut Rotated) 
         }
     }
     sizes
+}
+
+/// The same address, of which the compiler then knows nothing.
+#[inline(always)]
+fn opaque_address(address: *const f32) -> *const f32 {
+    let mut bits = address.addr();
+    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+    // SAFETY: it is only a comment.
+    unsafe {
+        std::arch::asm!("/* {} */", inout(reg) bits, options(pure, nomem, nostack, preserves_flags))
+    };
+    address.with_addr(bits)
 }
 
 /// The signs and the first three levels, for one byte of the eight words that they mix with the word `first`.
@@ -418,17 +432,27 @@ unsafe fn rotate_byte<V: Vector, const BYTE: usize>(
     stride: usize,
     first: usize,
     rotated: &mut Rotated,
+    fetches: bool,
 ) {
+    // Unless they are hidden, the compiler keeps an address for each of 32 rows, in memory.
+    let corner = opaque_address(rows.wrapping_add(BYTE * HALF * stride));
+    let [near, far] = [corner, opaque_address(corner.wrapping_add(SPAN / 2 * stride))];
+    let evens = [
+        [near, opaque_address(near.wrapping_add(HALF / 2 * stride))],
+        [far, opaque_address(far.wrapping_add(HALF / 2 * stride))],
+    ];
+    // No processor foresees a walk down the columns.
+    for pair in 0..if fetches { 4 } else { 0 } {
+        prefetch_line(evens[pair / 2][pair % 2].wrapping_add(LANES));
+        prefetch_line(evens[pair / 2][pair % 2].wrapping_add(stride + LANES));
+    }
     let mut mixed = [[[V::splat(0.0); 2]; 2]; 2];
     for run in 0..2 {
         let mut pairs = [[V::splat(0.0); 2]; 2];
         for half in 0..2 {
             let k = run * SPAN / 2 + BYTE * HALF + half * HALF / 2;
             // SAFETY: the caller's promise, since `first` is even and less than 8.
-            let (even, odd): (V, V) = unsafe { (load(rows, k * stride), load(rows, (k + 1) * stride)) };
-            // No processor foresees a walk down the columns.
-            prefetch_line(rows.wrapping_add(k * stride + LANES));
-            prefetch_line(rows.wrapping_add((k + 1) * stride + LANES));
+            let (even, odd): (V, V) = unsafe { (load(evens[run][half], 0), load(evens[run][half], stride)) };
             pairs[half] = butterfly(even * V::splat(SIGNS[k]), odd * V::splat(SIGNS[k + 1]));
         }
         for odd in 0..2 {

@@ -83,23 +83,29 @@ pub(super) fn pack(path: Path, layout: Layout, matrix: View, whole: Place, runs:
 fn pack_strips(path: Path, layout: Layout, matrix: View, whole: Place, runs: Runs, room: &mut Room) {
     let Place { words, scales, shape } = whole;
     let (is_bytes, sums) = (shape.rounding.is_to_bytes(), ByteSums::on(path, shape.rounding));
+    let width = if is_bytes { LANES } else { RUN };
     let mut pack = |words: &mut [f32], scales: &mut [f32], [first, depth]: [usize; 2], strip: View| {
         let place = &mut Place {
             words: &mut words[shape.start_of(first) + depth / shape.block_depth() * shape.block_step..],
             scales: &mut scales[shape.scale_of(depth / SPAN, first)..],
             shape,
         };
-        runs.of(|| match (is_bytes, layout) {
+        // A second run leaves the memory idle.
+        let to_next = |is_last: bool| is_last.then(|| shape.start_of(first + width) - shape.start_of(first));
+        runs.of(|is_last| match (is_bytes, layout) {
             (true, Layout::Left) => dispatch!(path, bytes::pack_left(strip, place, sums, room)),
-            (true, Layout::Right) => dispatch!(path, bytes::pack_right(strip, place, sums, room)),
+            (true, Layout::Right) => {
+                dispatch!(path, bytes::pack_right(strip, place, sums, room, to_next(is_last)))
+            }
             (true, Layout::Transposed) => dispatch!(path, bytes::pack_transposed(strip, place, sums, room)),
             (false, Layout::Left) => dispatch!(path, packing::pack_left(strip, place, room)),
-            (false, Layout::Right) => dispatch!(path, packing::pack_right(strip, place, room)),
+            (false, Layout::Right) => {
+                dispatch!(path, packing::pack_right(strip, place, room, to_next(is_last)))
+            }
             (false, Layout::Transposed) => dispatch!(path, packing::pack_transposed(strip, place, room)),
         });
     };
-    let (spans, width) =
-        (|| crate::tiles(shape.depth, shape.rounding.span()), if is_bytes { LANES } else { RUN });
+    let spans = || crate::tiles(shape.depth, shape.rounding.span());
     // The order is that in which the matrix lies.
     if let Layout::Right = layout {
         for depth in spans() {

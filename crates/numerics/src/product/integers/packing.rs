@@ -192,12 +192,14 @@ pub(super) fn transpose_runs<V: Vector>(
     writer.has_changed()
 }
 
-/// One span of a run of columns: its whole blocks, and then pairs of rows.
+/// One span of a run of columns: its whole blocks, and then pairs of rows. With `to_next`, it prefetches for the
+/// next strip, whose words begin so much later.
 #[inline(always)]
 pub(super) fn pack_right<V: Vector>(
     strip: View,
     Place { words, scales, shape }: &mut Place,
     room: &mut Room,
+    to_next: Option<usize>,
 ) -> bool {
     let (blocks, rest_words) = blocks_and_rest(strip.height().div_ceil(2));
     let (pairs, mut writer) = (blocks * BLOCK_WORDS + rest_words, Overwriter::new());
@@ -212,8 +214,10 @@ pub(super) fn pack_right<V: Vector>(
     let mut squares = [[V::splat(LEAST_SQUARES); 2]; 2];
     for word in 0..pairs {
         // A factor of a weight's gradient has left the cache since it was last used.
-        prefetch_line(words.wrapping_add(word * PANEL));
-        prefetch_line(words.wrapping_add(word * PANEL + LANES));
+        if let Some(to_next) = to_next {
+            prefetch_line(words.wrapping_add(to_next + word * PANEL));
+            prefetch_line(words.wrapping_add(to_next + word * PANEL + LANES));
+        }
         for odd in 0..2 {
             for side in 0..2 {
                 let values = V::load(line(2 * word + odd, side));

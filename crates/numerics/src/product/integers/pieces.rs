@@ -5,13 +5,13 @@
 use std::ops::Range;
 
 use super::check::{Check, Side, WrongProduct};
-use super::factor_sums::{LINES, Sums, audit, words_in};
+use super::factor_sums::{Sums, audit, words_in};
 use super::multipliers::{ByteSums, Multiplier};
-use super::tiles::{ROWS, Tiles, width_of};
+use super::tiles::{Next, ROWS, Tiles, width_of};
 use super::{BLOCK, BLOCK_WORDS, SPAN, blocks_and_rest};
-use crate::prefetch::{Upcoming, prefetch_line};
-use crate::product::factors::{Factor, PANEL, SCALE_ROWS};
-use crate::{LANES, Matrix, Path, Vector, ViewMut, dispatch, tiles, with_room};
+use crate::prefetch::Upcoming;
+use crate::product::factors::{Factor, PANEL};
+use crate::{Matrix, Path, Vector, ViewMut, dispatch, tiles, with_room};
 
 /// So many words of so many rows of the left factor stay in the second-level cache while the right one streams past.
 const CACHED_WORDS: usize = 256;
@@ -53,15 +53,27 @@ fn by_pieces(kernel: Kernel, left: Factor, right: Factor, mut out: ViewMut, resu
                             Some(_) => (sections.len(), 0),
                             None => blocks_and_rest(words_in(&a, sections.start)),
                         };
-                        // Weights come from memory, and a panel's first rows would wait for them.
-                        let next = match sections.end < cached.end {
-                            true => (row == band.start).then_some((sections.end, columns.start)),
-                            false => (rows.end == band.end).then_some((cached.start, columns.end)),
+                        // A panel comes from memory for its first use, and its first rows would wait for it.
+                        let [section, next_row, next_column] = if sections.end < cached.end {
+                            [sections.end, row, columns.start]
+                        } else if rows.end < band.end {
+                            [cached.start, rows.end, columns.start]
+                        } else if columns.end < b.outer {
+                            [cached.start, band.start, columns.end]
+                        } else if band.end < a.outer {
+                            [cached.start, band.end, 0]
+                        } else if cached.end * SPAN < a.depth {
+                            [cached.end, 0, 0]
+                        } else {
+                            // The caller often goes on with the next columns.
+                            [0, 0, columns.end]
                         };
-                        let next = next.map_or((std::ptr::null(), 0), |(section, column)| {
-                            prefetch_scales(&right, section..section + step, column);
-                            (right.words.as_ptr().wrapping_add(start_of(&right, section, column)), blocks)
-                        });
+                        let next = [
+                            (next_column == 0).then(|| next_of(&left, section, next_row)),
+                            next_row
+                                .is_multiple_of(CACHED_ROWS)
+                                .then(|| next_of(&right, section, next_column)),
+                        ];
                         let sides = [
                             Side::of(
                                 &left,
@@ -157,7 +169,7 @@ impl Kernel {
         if whole == [height, width] {
             return;
         }
-        tiles.next.1 = 0;
+        tiles.next = [None; 2];
         for (rows, columns) in [(0..whole[0], whole[1]..width), (whole[0]..height, 0..width)] {
             if rows.is_empty() || columns.is_empty() {
                 continue;
@@ -178,14 +190,14 @@ impl Kernel {
     }
 }
 
-/// The scales, offsets and sums of one span of a panel. They may lie past the factor's end.
+/// It may lie past the factor's end.
 #[inline(always)]
-fn prefetch_scales(factor: &Factor, sections: Range<usize>, first: usize) {
-    let scales = factor.scales.as_ptr().wrapping_add(factor.shape.scale_of(sections.start, first));
-    for row in 0..sections.len() * SCALE_ROWS {
-        for line in 0..LINES {
-            prefetch_line(scales.wrapping_add(row * factor.shape.scales_to_offsets + line * LANES));
-        }
+fn next_of(factor @ Factor { words, scales, shape }: &Factor, section: usize, first: usize) -> Next {
+    Next {
+        words: words.as_ptr().wrapping_add(start_of(factor, section, first)),
+        block_step: shape.block_step,
+        scales: scales.as_ptr().wrapping_add(shape.scale_of(section, first)),
+        row_len: shape.scales_to_offsets,
     }
 }
 

@@ -11,7 +11,7 @@ use super::check::Check;
 use super::multipliers::{ByteSums, Multiplier};
 use super::{BLOCK_WORDS, HALF};
 use crate::prefetch::{Upcoming, prefetch_line};
-use crate::product::factors::PANEL;
+use crate::product::factors::{PANEL, SCALE_ROWS};
 use crate::{LANES, Vector};
 
 pub(super) const ROWS: usize = 4;
@@ -39,9 +39,18 @@ pub(super) struct Tiles<'a> {
     pub resume: bool,
     /// Whether `out` may have left the cache since the sums last rested there.
     pub fetches_out: bool,
-    /// Words to prefetch, and how many runs of eight lines for each row of tiles. They need not be valid.
-    pub next: (*const f32, usize),
+    /// For each factor, what the next piece will need from memory.
+    pub next: [Option<Next>; 2],
     pub upcoming: &'a Upcoming,
+}
+
+/// One span of a panel, to be prefetched. Its addresses need not be valid.
+#[derive(Clone, Copy)]
+pub(super) struct Next {
+    pub words: *const f32,
+    pub block_step: usize,
+    pub scales: *const f32,
+    pub row_len: usize,
 }
 
 /// The columns of a tile.
@@ -99,10 +108,10 @@ impl Tiles<'_> {
         check: &mut Check,
     ) {
         // It must stay in memory, since the sums need the registers.
-        let (check, mut next) = (black_box(check), self.next.0);
+        let check = black_box(check);
         let (mut row, mut out) = (self.start[0], self.out);
         while row < self.end[0] {
-            self.prefetch(out, &mut next);
+            self.prefetch::<M>(out, row / ROWS);
             let (mut column, mut corner) = (self.start[1], out);
             loop {
                 // SAFETY: the caller's promise.
@@ -124,17 +133,24 @@ impl Tiles<'_> {
 
     /// One row of tiles' share of all prefetching.
     #[inline(always)]
-    fn prefetch(&self, out: *const f32, next: &mut *const f32) {
+    fn prefetch<M: Multiplier>(&self, out: *const f32, share: usize) {
         for i in 0..if self.fetches_out { ROWS } else { 0 } {
             for line in 0..PANEL / LANES {
                 prefetch_line(out.wrapping_add(i * self.stride + line * LANES));
             }
         }
-        for _ in 0..self.next.1 {
-            for line in 0..8 {
-                prefetch_line(next.wrapping_add(line * LANES));
+        for side in 0..2 {
+            let Some(next) = &self.next[side] else { continue };
+            for block in 0..self.blocks {
+                const LINES: usize = BLOCK_WORDS * PANEL / LANES / (PANEL / ROWS);
+                for line in 0..LINES {
+                    prefetch_line(
+                        next.words.wrapping_add(block * next.block_step + (share * LINES + line) * LANES),
+                    );
+                }
+                let row = if M::BYTES.is_some() { block * SCALE_ROWS } else { 0 } + share / 4;
+                prefetch_line(next.scales.wrapping_add(row * next.row_len + share % 4 * LANES));
             }
-            *next = next.wrapping_add(8 * LANES);
         }
         for _ in 0..self.blocks.max(1) {
             self.upcoming.fetch_run();
