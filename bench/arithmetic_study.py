@@ -4,11 +4,12 @@
     bench/arithmetic_study.py --parts scratch --optimizers adamw muon --arms int16 sampled --seeds 1 2 3 4 5 6
     bench/arithmetic_study.py --parts long --arms int16 sampled aux --threads 8
     bench/arithmetic_study.py --parts tuning --optimizers adamw muon --arms int16 sampled --seeds 1 2 --threads 4
+    bench/arithmetic_study.py --parts wide continued --arms back7 back7+activations+attention+gate_up+spans --against back7
     bench/arithmetic_study.py                    only prints the table of records/arithmetic.jsonl
 
 An arm may join several names with `+`. The same command resumes unfinished runs, and skips those that have a record.
-A run of `scratch` takes about 10 core-minutes, one of `long` 4 core-hours, and one of `tuning` 30 core-minutes and
-12 GB. It needs the trimtab package, torch and transformers.
+A run of `scratch`, `wide`, `continued` or `published` takes about 10 core-minutes, one of `long` 4 core-hours, and one of
+`tuning` 30 core-minutes and 12 GB. It needs the trimtab package, torch and transformers.
 """
 
 import argparse
@@ -23,7 +24,7 @@ from statistics import mean, stdev
 from typing import Any, NamedTuple
 
 import torch
-from transformers import AutoModelForCausalLM
+from transformers import AutoModelForCausalLM, AutoTokenizer, Glm4MoeConfig, Glm4MoeForCausalLM
 
 import trimtab
 import workspace
@@ -32,6 +33,19 @@ from trimtab._program import find_program
 Keys = dict[str, Any]
 
 DENSE_MODEL = "HuggingFaceTB/SmolLM2-135M"
+INSTRUCT_MODEL = f"{DENSE_MODEL}-Instruct"
+SHARED_SIZES = [
+    "vocab_size",
+    "hidden_size",
+    "intermediate_size",
+    "num_hidden_layers",
+    "num_attention_heads",
+    "num_key_value_heads",
+    "head_dim",
+    "rms_norm_eps",
+    "tie_word_embeddings",
+    "eos_token_id",
+]
 TUNING_SOURCES = ["docs", "dictionary", "german"]
 LONG: Keys = {
     "steps": 800,
@@ -48,10 +62,54 @@ LONG: Keys = {
     "data.path": Path("reference-32k"),
 }
 SHORT: Keys = {"tokens_per_step": 4096, "eval.every": 0, "save.every": 100}
+# Wide enough for spans of bytes in every product, and with sequences of several spans.
+WIDE: Keys = {
+    "steps": 240,
+    "tokens_per_step": 16_384,
+    "model.layers": 2,
+    "model.hidden": 256,
+    "model.heads": 4,
+    "model.kv_heads": 2,
+    "model.seq_len": 512,
+    "model.experts": 8,
+    "model.shared_experts": 1,
+    "model.expert_width": 128,
+    "optimizer.lr": 0.002,
+    "optimizer.warmup_steps": 30,
+    "optimizer.decay_share": 0.4,
+    "eval.every": 0,
+    "eval.tokens": 49_152,
+    "save.every": 100,
+    "data.path": Path("level-1k"),
+}
 # Paths lie in `--folder`.
 PARTS: dict[str, Keys] = {
     "long": LONG,
     "scratch": LONG | SHORT | {"steps": 900, "optimizer.lr": 0.002},
+    "wide": WIDE,
+    # It goes on from the export of `wide` with `back7` and the first seed.
+    "continued": {
+        **{key: value for key, value in WIDE.items() if not key.startswith("model.")},
+        "steps": 60,
+        "tokens_per_step": 32_768,
+        "model.seq_len": 512,
+        "optimizer.lr": 0.001,
+        "optimizer.warmup_steps": 10,
+        "init.path": Path("wide-trained"),
+    },
+    "published": {
+        **SHORT,
+        "steps": 30,
+        "tokens_per_step": 2048,
+        "model.seq_len": 1024,
+        "optimizer.lr": 2e-4,
+        "optimizer.warmup_steps": 5,
+        "optimizer.decay_share": 0.4,
+        "eval.tokens": 6144,
+        "save.snapshot_every": 1,
+        "data.path": Path("smol-data"),
+        "init.path": Path("smol-last"),
+    },
     "tuning": {
         **SHORT,
         "steps": 40,
@@ -66,7 +124,7 @@ PARTS: dict[str, Keys] = {
         "init.path": Path("smol-moe"),
     },
 }
-SCORED_TOKENS = {"long": 786_432, "scratch": 196_608, "tuning": 24_576}
+SCORED_TOKENS = {"long": 786_432, "scratch": 196_608, "tuning": 24_576, "wide": 196_608, "continued": 196_608, "published": 15_360}
 BASELINE = "int16"
 ARMS: dict[str, Keys] = {
     BASELINE: {},
@@ -76,6 +134,11 @@ ARMS: dict[str, Keys] = {
     "logits7": {"numerics.logit_factors": "int7"},
     "forward7": {"numerics.forward_factors": "int7"},
     "back8": {"numerics.backward_factors": "int8"},
+    # An arm's rules are added up.
+    "activations": {"rules": 128},
+    "attention": {"rules": 256},
+    "gate_up": {"rules": 512},
+    "spans": {"rules": 1024},
 }
 
 
@@ -86,26 +149,71 @@ class Run(NamedTuple):
     seed: int
 
 
-def prepare(part: str, folder: Path) -> None:
-    if (folder / PARTS[part]["data.path"]).exists():
+def prepare(part: str, folder: Path, threads: int) -> None:
+    """Makes the data and the initial weights of a part, unless they exist."""
+    corpus, data, weights = folder / "corpus", PARTS[part]["data.path"], PARTS[part].get("init.path")
+    if weights and not (folder / weights).exists():
+        if part == "continued":
+            prepare("wide", folder, threads)
+            keys = keys_of(Run("wide", "adamw", "back7", 1), folder)
+            train(keys, threads, folder / "runs" / weights, folder / weights)
+        elif part == "published":
+            upcycle_last_layer(folder / weights)
+        else:
+            trimtab.upcycle(DENSE_MODEL, folder / weights, experts=3, top_k=2)
+    if (folder / data).exists():
         return
-    if part != "tuning":
-        workspace.call(sys.executable, workspace.BENCH / "make_corpus.py", folder / "corpus")
-        sources = {name: folder / "corpus" / name for name in workspace.SOURCES}
-        trimtab.prepare(folder / "reference-32k", sources, vocab=32_768, separator="\n")
-        return
-    prepare("long", folder)
-    if not (folder / "smol-moe").exists():
-        trimtab.upcycle(DENSE_MODEL, folder / "smol-moe", experts=3, top_k=2)
-    sources = {name: folder / "corpus" / name for name in TUNING_SOURCES}
-    trimtab.prepare(folder / "smol-data", sources, tokenizer=folder / "smol-moe")
+    if not corpus.exists():
+        workspace.call(sys.executable, workspace.BENCH / "make_corpus.py", corpus)
+    sources = {name: corpus / name for name in (TUNING_SOURCES if weights else workspace.SOURCES)}
+    if part in ("wide", "published"):
+        sources = {name: first_files(path, 20 if name == "code" else 10) for name, path in sources.items()}
+    if weights:
+        trimtab.prepare(folder / data, sources, tokenizer=folder / weights)
+    elif part == "wide":
+        trimtab.prepare(folder / data, sources, vocab=1024)
+    else:
+        trimtab.prepare(folder / data, sources, vocab=32_768, separator="\n")
+
+
+def first_files(source: Path, count: int) -> Path:
+    part = source.with_name(f"{source.name}-{count}")
+    part.mkdir(exist_ok=True)
+    for file in sorted(source.iterdir())[:count]:
+        shutil.copy(file, part)
+    return part
+
+
+def upcycle_last_layer(folder: Path) -> None:
+    """Gives only the last layer experts. A small step has short expert chunks, which are slow and keep 16 bits."""
+    dense = AutoModelForCausalLM.from_pretrained(INSTRUCT_MODEL, dtype=torch.float32)
+    sizes, weights = dense.config.to_dict(), dense.state_dict()
+    config = Glm4MoeConfig(
+        **{key: sizes[key] for key in SHARED_SIZES},
+        rope_parameters=sizes["rope_parameters"] | {"partial_rotary_factor": 1.0},
+        first_k_dense_replace=sizes["num_hidden_layers"] - 1,
+        moe_intermediate_size=sizes["intermediate_size"],
+        n_routed_experts=2,
+        num_experts_per_tok=1,
+        n_shared_experts=1,
+    )
+    last = f"model.layers.{config.first_k_dense_replace}.mlp."
+    torch.manual_seed(1)
+    model = Glm4MoeForCausalLM(config)
+    # The MLP becomes the shared expert, and the routed ones add nothing at first.
+    weights = {name.replace(last, f"{last}shared_experts."): it for name, it in weights.items()}
+    model.load_state_dict(weights, strict=False)
+    model.get_parameter(f"{last}experts.down_proj").data.zero_()
+    model.save_pretrained(folder)
+    AutoTokenizer.from_pretrained(INSTRUCT_MODEL).save_pretrained(folder)
 
 
 def keys_of(run: Run, folder: Path) -> Keys:
     # Naming the factors turns off every default of `[numerics]`.
-    keys = {"name": "study", "seed": run.seed, "optimizer.kind": run.optimizer, "numerics.factors": "int16"}
+    keys: Keys = {"name": "study", "seed": run.seed, "optimizer.kind": run.optimizer}
+    keys |= {"numerics.factors": "int16", "rules": 0}
     for more in [PARTS[run.part], *(ARMS[name] for name in run.arm.split("+"))]:
-        keys |= more
+        keys |= more | {"rules": keys["rules"] + more.get("rules", 0)}
     return {key: folder / value if isinstance(value, Path) else value for key, value in keys.items()}
 
 
@@ -149,6 +257,9 @@ def carry_out(run: Run, options: argparse.Namespace) -> None:
         train(keys, options.threads, (options.scratch or options.folder / "runs") / name, export)
     torch.set_num_threads(1)
     record = run._asdict() | score(export, keys, SCORED_TOKENS[run.part])
+    # The job's own figure is on a smaller sample, and has the errors of its forward products.
+    last_step = json.loads(export.with_suffix(".jsonl").read_text().splitlines()[-1])
+    record["reported_loss"] = round(last_step["heldout_loss"], 5)
     with options.records.open("a") as records:
         print(json.dumps(record), file=records)
     shutil.rmtree(export)
@@ -206,7 +317,7 @@ def main() -> None:
     options.folder = options.folder.resolve()
     (options.folder / "exports").mkdir(parents=True, exist_ok=True)
     for part in options.parts:
-        prepare(part, options.folder)
+        prepare(part, options.folder, options.threads)
     choices = product(options.seeds, options.parts, options.optimizers, options.arms)
     runs, done = (
         [Run(part, optimizer, arm, seed) for seed, part, optimizer, arm in choices],

@@ -1,6 +1,7 @@
 //! Nanoseconds a token in each call to the engine, on one core, with no routing decisions and no exchange.
 //!
-//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|vocab-150k] [bf16|f32|int8|int7] [logits] [forward] [sampled] [muon] [recompute] [unkept]`.
+//! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|abyss|vocab-150k] [bf16|f32|int8|int7] [logits] [forward] [sampled] [muon] [recompute] [unkept]`.
+//! `activations`, `attention`, `gate-up` and `spans` turn on those rules, and with `spare` routed experts keep their gate and up values.
 //! `TRIMTAB_SIMD` picks the path. The calls come in the order of a real step and every expert has its own weights and
 //! sums, so the caches are as cold as they would be there, and a profile of this program has a real step's proportions.
 
@@ -17,9 +18,8 @@ use trimtab_numerics::{IntegerFactors, Path, Precision, Random};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RUN_TIME: Duration = Duration::from_secs(10);
-const CHUNK_TOKENS: usize = 1024;
+const CHUNK_TOKENS_MIN: usize = 1024;
 const ROUTED_TOGETHER: usize = 128;
-const EXPERT_CHUNK_ROWS: usize = 256;
 /// What one core computes in a step of the reference jobs, and how many experts of a layer it holds.
 const STEP_TOKENS: usize = 4096;
 const EXPERTS_HELD: usize = 8;
@@ -28,7 +28,21 @@ fn main() {
     let given = |word: &str| std::env::args().any(|argument| argument == word);
     let tide = ModelConfig::default();
     let reef = ModelConfig { layers: 8, hidden: 512, heads: 8, seq_len: 1024, ..tide.clone() };
+    // One layer, and about that share of the words.
+    let abyss = ModelConfig {
+        layers: 1,
+        hidden: 2560,
+        heads: 20,
+        kv_heads: Some(4),
+        seq_len: 4096,
+        experts: 64,
+        top_k: 6,
+        shared_experts: 2,
+        expert_width: 1536,
+        ..tide.clone()
+    };
     let shapes = [
+        ("abyss", abyss, 4096),
         ("tide-128", ModelConfig { experts: 512, ..tide.clone() }, 1024),
         ("tide-1000", ModelConfig { experts: 4000, ..tide.clone() }, 1024),
         ("reef", ModelConfig { experts: 64, top_k: 8, expert_width: 128, ..reef.clone() }, 32_768),
@@ -58,6 +72,12 @@ fn main() {
         precision,
         backward_factors,
         logit_factors: if given("logits") { backward_factors } else { IntegerFactors::Int16 },
+        shortcuts: Shortcuts {
+            rounds_activations: given("activations"),
+            integer_attention: given("attention"),
+            gate_and_up_of_bytes: given("gate-up"),
+            long_spans: given("spans"),
+        },
         forward_factors: if given("forward") { backward_factors } else { IntegerFactors::Int16 },
         head_samples: if given("sampled") { 256 } else { 0 },
         optimizer: &OptimizerConfig { kind, ..Default::default() },
@@ -76,14 +96,26 @@ fn main() {
         target_share: 1.0,
         checks_model: false,
     };
+    let tokens = model.seq_len.max(CHUNK_TOKENS_MIN);
+    let work = Work { vocab, tokens, rows: if name == "abyss" { 512 } else { 256 }, keeps: given("spare") };
     // The first token chunk also makes the scratch and the sums.
-    token_chunk(&engine, &held, vocab, options(0), &mut timer);
+    token_chunk(&engine, &held, work, options(0), &mut timer);
     let (start, mut timer, mut chunks) = (Instant::now(), Timer::default(), 0);
-    while chunks < 3 || start.elapsed() < RUN_TIME {
+    while chunks < 2 || start.elapsed() < RUN_TIME {
         chunks += 1;
-        token_chunk(&engine, &held, vocab, options(chunks as u64), &mut timer);
+        token_chunk(&engine, &held, work, options(chunks as u64), &mut timer);
     }
-    timer.print("ALL PASSES", chunks * CHUNK_TOKENS);
+    timer.print("ALL PASSES", chunks * tokens);
+}
+
+#[derive(Clone, Copy)]
+struct Work {
+    vocab: usize,
+    /// Of a token chunk.
+    tokens: usize,
+    /// Of an expert chunk.
+    rows: usize,
+    keeps: bool,
 }
 
 /// The processor's time in each kind of call.
@@ -163,33 +195,33 @@ impl Held {
 }
 
 /// Every expert chunk takes the first rows of the token chunk, and one expert's results stand in for all.
-fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOptions, timer: &mut Timer) {
+fn token_chunk(engine: &dyn Engine, held: &Held, work: Work, options: PassOptions, timer: &mut Timer) {
+    let Work { vocab, tokens, rows, keeps } = work;
     let ModelDescription { hidden, experts, top_k, .. } = *engine.description();
     let (layers, stages, random) =
         (held.stages.len() - 1, &held.stages[..], Random::new(options.unit, "bench"));
-    let draw =
-        |first: u64| (first..).take(CHUNK_TOKENS).map(|at| random.below(at, vocab as u64) as u32).collect();
+    let draw = |first: u64| (first..).take(tokens).map(|at| random.below(at, vocab as u64) as u32).collect();
     let stage_sums: Vec<_> = held.stage_sums.iter().collect();
     let expert_chunks = |layer: usize| {
-        let chunks = CHUNK_TOKENS * top_k / EXPERT_CHUNK_ROWS;
+        let chunks = tokens * top_k / rows;
         (0..chunks)
             .map(move |chunk| (chunk, &held.experts[layer * EXPERTS_HELD + chunk * EXPERTS_HELD / chunks]))
     };
-    let (mut pass, chunk_len) = (
-        engine.begin_pass(trimtab_model::Examples::unmasked(draw(0), draw(1)), options),
-        EXPERT_CHUNK_ROWS * hidden,
-    );
-    let (mut rows_td, mut sent) = (vec![0.0; CHUNK_TOKENS * hidden], Vec::new());
-    let place = |chunk: usize| chunk % (CHUNK_TOKENS / EXPERT_CHUNK_ROWS) * chunk_len;
+    let (mut pass, chunk_len) =
+        (engine.begin_pass(trimtab_model::Examples::unmasked(draw(0), draw(1)), options), rows * hidden);
+    let (mut rows_td, mut sent) = (vec![0.0; tokens * hidden], Vec::new());
+    let units = |_| ExpertUnits { kept: keeps.then(Default::default), ..ExpertUnits::one(1) };
+    let units = Vec::from_iter((0..layers).map(|_| Vec::from_iter(expert_chunks(0).map(units))));
+    let place = |chunk: usize| chunk % (tokens / rows) * chunk_len;
     for layer in 0..layers {
         timer.time("layers forward", || pass.forward(stages, layer).unwrap());
-        let experts_tk = Vec::from_iter((0..CHUNK_TOKENS * top_k).map(|at| (at * 37 % experts) as u32));
+        let experts_tk = Vec::from_iter((0..tokens * top_k).map(|at| (at * 37 % experts) as u32));
         let (mut scores_te, mut scores_tk) = (vec![0.0; ROUTED_TOGETHER * experts], Vec::new());
         timer.time("routing and gates", || {
-            for (tokens, chosen) in
+            for (first, chosen) in
                 (0..).step_by(ROUTED_TOGETHER).zip(experts_tk.chunks(ROUTED_TOGETHER * top_k))
             {
-                pass.score(stages, &Vec::from_iter(tokens..tokens + ROUTED_TOGETHER as u32), &mut scores_te);
+                pass.score(stages, &Vec::from_iter(first..first + ROUTED_TOGETHER as u32), &mut scores_te);
                 scores_tk.extend(trimtab_model::chosen_scores(&scores_te, chosen, top_k));
             }
             pass.set_choices(&experts_tk, &scores_tk).unwrap();
@@ -201,7 +233,7 @@ fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOpti
                 engine
                     .expert_forward(
                         &**weights,
-                        &ExpertUnits::one(0),
+                        &units[layer][chunk],
                         &sent[layer],
                         &mut rows_td[place(chunk)..][..chunk_len],
                     )
@@ -213,20 +245,18 @@ fn token_chunk(engine: &dyn Engine, held: &Held, vocab: usize, options: PassOpti
     timer.time("head, both ways", || {
         pass.loss_and_backward(stages, &mut UnitGradient::new(&stage_sums, 0)).unwrap()
     });
-    let mut gates_tk = vec![0.0; CHUNK_TOKENS * top_k];
+    let mut gates_tk = vec![0.0; tokens * top_k];
     for layer in (0..layers).rev() {
         gates_tk.fill(1.0 / top_k as f32);
         timer.time("experts backward", || {
-            for ((chunk, (weights, sums)), gates_r) in
-                expert_chunks(layer).zip(gates_tk.chunks_mut(EXPERT_CHUNK_ROWS))
-            {
+            for ((chunk, (weights, sums)), gates_r) in expert_chunks(layer).zip(gates_tk.chunks_mut(rows)) {
                 let (d_rows_rd, sums) = (&mut rows_td[place(chunk)..][..chunk_len], [sums]);
                 d_rows_rd.copy_from_slice(&pass.d_moe_output()[..chunk_len]);
                 let gradient = &mut UnitGradient::new(&sums, 0);
                 engine
                     .expert_backward(
                         &**weights,
-                        &ExpertUnits::one(0),
+                        &units[layer][chunk],
                         &sent[layer],
                         d_rows_rd,
                         gates_r,

@@ -127,12 +127,15 @@ impl<'a> Loader<'a> {
     }
 }
 
-/// A part of a stage whose matrices can be arranged at each use.
+/// An expert, or a part of a stage, whose matrices can be arranged at each use.
 pub(crate) trait Part: Checksummed + Sized {
     /// Which one, if the model has several.
     type Index: Copy;
 
-    fn stage(model: &Model, index: Self::Index) -> usize;
+    /// Whether it has gate and up matrices, which an evaluation may arrange otherwise.
+    const HAS_MLP: bool;
+
+    fn layout(model: &Model, index: Self::Index) -> &Layout;
 
     fn load(loader: Loader, index: Self::Index) -> Self;
 }
@@ -144,8 +147,8 @@ pub(crate) struct Held<P: Part> {
     directions: Directions,
     parameters: Parameters,
     index: P::Index,
-    /// For the forward direction, and for both.
-    reference_checksums: [OnceLock<u64>; 2],
+    /// For the forward direction, for both, and for an evaluation.
+    reference_checksums: [OnceLock<u64>; 3],
 }
 
 impl<P: Part> Held<P> {
@@ -163,16 +166,19 @@ impl<P: Part> Held<P> {
         directions: Directions,
         work: impl FnOnce(&P) -> Output,
     ) -> Output {
-        let layout = &model.layout.stages[P::stage(model, self.index)];
+        let (layout, is_finer) = (P::layout(model, self.index), P::HAS_MLP && model.is_finer_than_weights);
         let load = || P::load(Loader { model, layout, parameters: &self.parameters, directions }, self.index);
-        let lent = (directions > self.directions).then(|| {
+        let lent = (is_finer || directions > self.directions).then(|| {
             // Waiting for another thread's result could deadlock, since this thread may have preempted that one's work.
-            let known = &self.reference_checksums[usize::from(directions == Directions::Both)];
+            let kind = if is_finer { 2 } else { usize::from(directions == Directions::Both) };
+            let known = &self.reference_checksums[kind];
             let reference = known.get().copied().unwrap_or_else(|| load().checksum());
             (*known.get_or_init(|| reference), load())
         });
         let output = work(lent.as_ref().map_or(&self.kept, |(_, part)| part));
-        if lent.is_some_and(|(reference, part)| part.checksum() != reference) {
+        // Both arrangements would agree in a bit that had flipped in a working copy, which no other check need reach in time.
+        let is_source_wrong = is_finer && self.parameters.check().is_err();
+        if is_source_wrong || lent.is_some_and(|(reference, part)| part.checksum() != reference) {
             std::panic::resume_unwind(Box::new(WrongProduct));
         }
         output

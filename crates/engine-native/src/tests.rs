@@ -9,6 +9,8 @@ use trimtab_numerics::{IntegerFactors, Path, Random, sharing};
 
 use crate::*;
 
+mod shortcuts;
+
 const VOCAB: usize = 203;
 const END_OF_TEXT: u32 = 5;
 /// What an integer of 1 means in the tests' gradient sums.
@@ -107,6 +109,7 @@ pub(crate) fn job<'a>(
         head_samples: 0,
         backward_factors: IntegerFactors::Int16,
         logit_factors: IntegerFactors::Int16,
+        shortcuts: Default::default(),
         forward_factors: IntegerFactors::Int16,
         optimizer,
         steps: 10,
@@ -140,6 +143,8 @@ struct Rig {
     targets_t: Vec<u32>,
     aux: bool,
     recompute: bool,
+    /// Whether the shared experts run in calls of their own.
+    has_side_work: bool,
     kept: Directions,
     routed_together: usize,
 }
@@ -203,6 +208,7 @@ impl Rig {
             targets_t,
             aux: false,
             recompute: false,
+            has_side_work: false,
             kept: Directions::Both,
             routed_together: usize::MAX,
         }
@@ -246,7 +252,12 @@ impl Rig {
         let mut pass = engine.begin_native_pass(examples, options);
         let (mut sent, mut aux_loss) = (Vec::new(), 0.0);
         for layer in 0..layers {
-            pass.forward(&stages[..=layer], layer).unwrap();
+            if self.has_side_work {
+                pass.forward_to_router(&stages[..=layer], layer).unwrap();
+                pass.side_forward(&stages[..=layer]);
+            } else {
+                pass.forward(&stages[..=layer], layer).unwrap();
+            }
             let mut scores_te = vec![0.0; tokens * experts];
             for run in trimtab_numerics::tiles(tokens, self.routed_together) {
                 let of_run = &mut scores_te[run.start * experts..run.end * experts];
@@ -263,7 +274,7 @@ impl Rig {
             // A token's first choice is kept, and the others are dropped.
             let gates_t: Vec<f32> = pass.gates().unwrap().into_iter().step_by(top_k).collect();
             let (inputs_td, mut outputs_td) = (pass.expert_inputs().to_vec(), vec![0.0; tokens * hidden]);
-            engine.expert_forward(&*expert, &ExpertUnits::one(0), &inputs_td, &mut outputs_td).unwrap();
+            engine.expert_forward(&*expert, &ExpertUnits::one(1), &inputs_td, &mut outputs_td).unwrap();
             outputs_td.iter_mut().enumerate().for_each(|(at, output)| *output *= gates_t[at / hidden]);
             pass.add_moe_output(&outputs_td).unwrap();
             sent.push((inputs_td, gates_t));
@@ -277,7 +288,7 @@ impl Rig {
             engine
                 .expert_backward(
                     &*expert,
-                    &ExpertUnits::one(0),
+                    &ExpertUnits::one(1),
                     &inputs_td,
                     &mut d_td,
                     &mut gates_t,
@@ -292,7 +303,11 @@ impl Rig {
                 aux_e: self.aux.then_some(&aux_e),
                 bias_e: None,
             };
-            pass.backward(&stages[..=layer], layer, moe, &mut unit(0..layer + 1)).unwrap();
+            let gradient = &mut unit(0..layer + 1);
+            if self.has_side_work {
+                pass.side_backward(&stages[..=layer], gradient);
+            }
+            pass.backward(&stages[..=layer], layer, moe, gradient).unwrap();
         }
         let take = |(sums, chunks): (&&GradientSums, &[ChunkSize])| {
             let take = |(index, size): (usize, &ChunkSize)| {
@@ -578,7 +593,7 @@ fn compare_calls_to_an_expert(job: NativeJob) {
             inputs[..150].to_vec(),
         );
         for run in trimtab_numerics::tiles(150, together) {
-            let keys = Vec::from_iter(run.clone().step_by(rows).map(|row| (row as u64) << 56));
+            let keys = Vec::from_iter(run.clone().step_by(rows).map(|row| (row as u64) << 56 | 1));
             let mut gradients = Vec::from_iter(keys.iter().map(|&key| UnitGradient::new(&sums, key)));
             let units = &ExpertUnits { step: 0, keys, rows, kept: keeps.then(Default::default) };
             let at = run.start * hidden..run.end * hidden;

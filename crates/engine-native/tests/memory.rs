@@ -96,6 +96,7 @@ fn a_token_chunk_and_a_thread_hold_what_the_planner_expects() {
             precision,
             backward_factors,
             logit_factors: Default::default(),
+            shortcuts: Default::default(),
             forward_factors: Default::default(),
             head_samples,
             optimizer,

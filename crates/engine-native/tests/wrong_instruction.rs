@@ -163,6 +163,7 @@ fn job<'a>(model: &'a ModelConfig, precision: Precision, optimizer: &'a Optimize
         precision,
         head_samples,
         backward_factors,
+        shortcuts: Default::default(),
         logit_factors,
         forward_factors,
         optimizer,
@@ -220,4 +221,12 @@ fn no_wrong_instruction_passes_with_bytes_and_a_sampled_head() {
     let (model, optimizer) = (ModelConfig { expert_width: 72, ..small() }, OptimizerConfig::default());
     let plain = job(&model, Precision::Int16, &optimizer);
     check(NativeJob { vocab: 256, head_samples: 16, backward_factors: IntegerFactors::Int7, ..plain });
+}
+
+#[test]
+fn no_wrong_instruction_passes_with_rounded_activations_and_integers_in_attention() {
+    let (model, optimizer) = (ModelConfig { expert_width: 40, ..small() }, OptimizerConfig::default());
+    let shortcuts = Shortcuts { rounds_activations: true, integer_attention: true, ..Default::default() };
+    let plain = job(&model, Precision::Int16, &optimizer);
+    check(NativeJob { shortcuts, backward_factors: IntegerFactors::Int7, ..plain });
 }

@@ -36,6 +36,7 @@ impl Job {
     /// The folder of `[init]` is not judged anew, so the caller must refuse other initial weights than `earlier` has.
     pub fn bind_again(mut spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
         spec.settle_left_out(earlier.map(|job| &job.spec));
+        let declined = spec.declined_shortcuts();
         spec.settle_arithmetic(earlier.map(|job| &job.spec), data.vocab());
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));
@@ -48,7 +49,7 @@ impl Job {
         spec.check_model_size(data.vocab())?;
         spec.own_model()?;
         spec.bind_init(data, earlier.map(|job| &job.spec))?;
-        spec.settle_rules(earlier.map(|job| &job.spec));
+        spec.settle_rules(earlier.map(|job| &job.spec), declined);
         spec.align_chunks(earlier.map(|job| &job.spec))?;
         if spec.fork.is_none() && earlier.and_then(|job| job.spec.probe()).is_none() {
             spec.accept_running_as_written();

@@ -29,6 +29,7 @@ impl Job {
             backward_factors,
             logit_factors: spec.numerics.logit_factors.unwrap_or_default(),
             forward_factors: spec.numerics.forward_factors.unwrap_or_default(),
+            shortcuts: spec.shortcuts(),
             head_samples,
             optimizer,
             steps: spec.steps,

@@ -3,14 +3,20 @@
 //! Invariant: in a job that has been bound, a key that is absent means the arithmetic from before there was such a key.
 //! Binding writes the defaults into a new job. So they can change, and a saved job and its forks still keep their bits.
 
-use trimtab_model::{OptimizerKind, WORDS_PER_SAMPLE_MIN};
+use trimtab_model::{OptimizerKind, Shortcuts, WORDS_PER_SAMPLE_MIN};
 use trimtab_numerics::{IntegerFactors, Precision};
 
-use crate::{Change, JobError, JobSpec, NumericsConfig};
+use crate::{Change, JobError, JobSpec, NumericsConfig, Rule};
 
 const HEAD_SAMPLES: usize = 256;
 /// In a narrower model, packing bytes costs about what their products save.
 const BYTES_HIDDEN_MIN: usize = 256;
+const SHORTCUTS: [Rule; 4] =
+    [Rule::RoundsActivations, Rule::IntegerAttention, Rule::GateAndUpOfBytes, Rule::LongSpans];
+/// Those rules were timed from this width on.
+const SHORTCUTS_HIDDEN_MIN: usize = 512;
+/// With smaller steps, arranging the weights anew for each evaluation takes back what gate and up values from bytes save.
+const GATE_AND_UP_STEP_TOKENS_MIN: usize = 32_768;
 
 impl NumericsConfig {
     /// The values that mean what an absent key does.
@@ -200,6 +206,38 @@ impl JobSpec {
             }
         }
         Ok(())
+    }
+
+    /// The rules of cheaper arithmetic hold only beside backward products of bytes, so whatever ends those ends them all.
+    pub(crate) fn shortcuts(&self) -> Shortcuts {
+        let has_bytes = self.numerics.backward_factors.unwrap_or_default() != IntegerFactors::Int16;
+        let [rounds_activations, integer_attention, gate_and_up_of_bytes, long_spans] =
+            SHORTCUTS.map(|rule| has_bytes && self.follows(rule));
+        Shortcuts { rounds_activations, integer_attention, gate_and_up_of_bytes, long_spans }
+    }
+
+    /// Whether it is a job like those that passed the study. See journal/decisions/arithmetic/cheaper-formats.md.
+    pub(crate) fn takes_shortcuts(&self) -> bool {
+        self.numerics.backward_factors == Some(IntegerFactors::Int7)
+            && self.model.hidden >= SHORTCUTS_HIDDEN_MIN
+            && self.optimizer.kind != OptimizerKind::Muon
+            && self.lora.is_none()
+    }
+
+    pub(crate) fn takes_gate_and_up_of_bytes(&self) -> bool {
+        self.takes_shortcuts()
+            && self.numerics.forward_factors.unwrap_or_default() == IntegerFactors::Int16
+            && self.tokens_per_step.largest() >= GATE_AND_UP_STEP_TOKENS_MIN
+    }
+
+    /// The sum of the rules that a job file declines by naming its factors. Binding hides which keys it has named.
+    pub(crate) fn declined_shortcuts(&self) -> u64 {
+        let declined = match self.numerics {
+            NumericsConfig { factors: Some(_), .. } => &SHORTCUTS[..],
+            NumericsConfig { forward_factors: Some(_), .. } => &[Rule::GateAndUpOfBytes],
+            _ => &[],
+        };
+        declined.iter().map(|&rule| rule as u64).sum()
     }
 
     fn has_integer_products(&self) -> bool {

@@ -69,6 +69,14 @@ table! {
     MovesWholeTokens = 32, Gradients, 16, choices_share_groups;
     /// A large model's microbatch is one sequence, if that is long enough. See journal/decisions/step/whole-layers.md.
     SingleSequences = 64, Gradients, 16, JobSpec::suits_single_sequences;
+    /// See [`trimtab_model::Shortcuts::rounds_activations`].
+    RoundsActivations = 128, Gradients, 16, JobSpec::takes_shortcuts;
+    /// See [`trimtab_model::Shortcuts::integer_attention`].
+    IntegerAttention = 256, Gradients, 16, JobSpec::takes_shortcuts;
+    /// See [`trimtab_model::Shortcuts::gate_and_up_of_bytes`].
+    GateAndUpOfBytes = 512, Gradients, 16, JobSpec::takes_gate_and_up_of_bytes;
+    /// See [`trimtab_model::Shortcuts::long_spans`].
+    LongSpans = 1024, Gradients, 16, JobSpec::takes_shortcuts;
 }
 
 /// Never add to them.
@@ -212,10 +220,11 @@ impl JobSpec {
         }
     }
 
-    /// Settles the rules of a job that goes on with `earlier`, if there is one. A fork's have been settled before.
-    pub(crate) fn settle_rules(&mut self, earlier: Option<&Self>) {
+    /// Settles the rules of a job that goes on with `earlier`, if there is one, and whose other keys have `declined` some.
+    /// A fork's have been settled before.
+    pub(crate) fn settle_rules(&mut self, earlier: Option<&Self>, declined: u64) {
         if self.fork.is_none() && !self.rules.has_number() {
-            self.adopt_rules(self.rules_that_matter(), earlier);
+            self.adopt_rules(self.rules_that_matter() & !declined, earlier);
         }
         self.rules.number.take_if(|number| *number == 0);
         // The same rules are also written alike, so that the hosts which could read the job still can.

@@ -2,6 +2,7 @@
 
 use trimtab_data::Dataset;
 use trimtab_job::{ForkPoint, Job, JobError, JobSpec, Rule};
+use trimtab_model::Shortcuts;
 
 /// Four rules matter to it.
 const FILE: &str = "steps = 10\ndata.path = 'data'\nspikes.skip_above = 6\noptimizer.kind = 'muon'
@@ -88,4 +89,39 @@ fn the_rules_of_a_later_release_are_refused() {
         let refusal = JobSpec::parse(&format!("{FILE}\n{keys}"), &[]).unwrap_err().to_string();
         assert!(refusal.starts_with(&format!("`{}` must", keys.split_once(' ').unwrap().0)), "{refusal}");
     }
+}
+
+#[test]
+fn only_a_new_wide_job_gets_the_cheaper_arithmetic_and_its_keys_can_decline_that() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = data(&folder);
+    let wide =
+        "steps = 10\ntokens_per_step = 32768\ndata.path = 'data'\nmodel = { hidden = 512, vocab = 4096 }";
+    let file =
+        |keys: &[&str]| JobSpec::parse(wide, &Vec::from_iter(keys.iter().map(|it| it.to_string()))).unwrap();
+    let (none, new) = (Shortcuts::default(), Job::bind(file(&[]), &data).unwrap());
+    let exact_forward =
+        Shortcuts { rounds_activations: true, integer_attention: true, long_spans: true, ..none };
+    for (keys, expected) in [
+        (&[][..], Shortcuts { gate_and_up_of_bytes: true, ..exact_forward }),
+        (&["tokens_per_step=16384"], exact_forward),
+        (&["numerics.forward_factors='int16'"], exact_forward),
+        (&["numerics.backward_factors='int16'"], none),
+        (&["numerics.factors='int16'", "numerics.backward_factors='int7'"], none),
+        (&["model.hidden=256"], none),
+        (&["optimizer.kind='muon'", "numerics.backward_factors='int7'"], none),
+        (&["rules=0"], none),
+    ] {
+        let job = Job::bind(file(keys), &data).unwrap();
+        assert_eq!(job.native().shortcuts, expected, "{keys:?}");
+        assert_eq!(fork(&job, "steps=20").native().shortcuts, expected, "{keys:?}");
+        for sent in [file(keys), job.spec_to_submit(), JobSpec::parse(&job.spec.to_report(), &[]).unwrap()] {
+            assert_eq!(Job::bind(sent.clone(), &data).unwrap().fingerprint(), job.fingerprint(), "{keys:?}");
+            assert_eq!(Job::bind_again(sent, &data, Some(&job)).unwrap(), job, "{keys:?}");
+        }
+    }
+    let saved = Job::bind(file(&["rules=0"]), &data).unwrap();
+    assert_eq!(Job::bind_again(file(&[]), &data, Some(&saved)).unwrap(), saved);
+    assert!(new.as_earlier_versions_bound_it(None).iter().any(|it| it.fingerprint() == saved.fingerprint()));
+    assert_eq!(fork(&new, "numerics.factors='int16'").native().shortcuts, none);
 }

@@ -52,7 +52,8 @@ pub use layout::{
 pub use lora::{Adapter, LoraConfig};
 pub use metrics::{METRICS_MAX, MetricSums};
 pub use native::{
-    ABSORBED_BIAS_SHARE, BAND_LOGITS_MAX, NativeJob, STATE_VALUES_PER_PARAMETER, WORDS_PER_SAMPLE_MIN,
+    ABSORBED_BIAS_SHARE, BAND_LOGITS_MAX, NativeJob, STATE_VALUES_PER_PARAMETER, Shortcuts,
+    WORDS_PER_SAMPLE_MIN,
 };
 pub use optimizer::{OptimizerConfig, OptimizerKind, Schedule};
 pub use parameters::{Directions, Parameters};

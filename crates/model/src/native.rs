@@ -2,7 +2,10 @@
 //!
 //! Invariant: the sizes follow what `trimtab-engine-native` allocates, so change the two together.
 
-use trimtab_numerics::{IntegerFactors, LANES, Path, Precision, Products, Right, SavedMatrix, SparseMatrix};
+use trimtab_numerics::{
+    IntegerFactors, LANES, Path, Precision, Products, Right, Rounding, RowPrecision, SPAN, SavedMatrix,
+    SparseMatrix,
+};
 
 use crate::{
     ChunkSize, FrozenInF32, Layout, LoraConfig, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig,
@@ -20,6 +23,21 @@ pub const ABSORBED_BIAS_SHARE: f32 = 0.1;
 const F32_BYTES: usize = size_of::<f32>();
 /// The backward pass of a product is two more of the same size.
 const PRODUCTS_BOTH_WAYS: usize = 3;
+/// In a narrower model, a value is computed as fast as it is written to memory and read again.
+const KEPT_HIDDEN_MIN: usize = 256;
+
+/// The cheaper arithmetic that a job has by its rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Shortcuts {
+    /// Hidden states and their gradient are rounded to bfloat16, and the backward pass sees gate and up values as bytes.
+    pub rounds_activations: bool,
+    /// Attention's sums over tokens take integers: 16 bits forward, and `numerics.backward_factors` backward.
+    pub integer_attention: bool,
+    /// Gate and up values come from `numerics.backward_factors`, except in an evaluation.
+    pub gate_and_up_of_bytes: bool,
+    /// Factors of 7 bits have one scale for 256 values in the layers' products, but not in attention's sums over tokens.
+    pub long_spans: bool,
+}
 
 /// What the built-in engine needs to know of a job. The configurations must be valid.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +58,8 @@ pub struct NativeJob<'a> {
     pub forward_factors: IntegerFactors,
     /// `numerics.logit_factors`.
     pub logit_factors: IntegerFactors,
+    /// What its rules allow beyond those keys.
+    pub shortcuts: Shortcuts,
     /// The optimizer's settings.
     pub optimizer: &'a OptimizerConfig,
     /// The length of the learning rate's schedule.
@@ -60,6 +80,43 @@ impl NativeJob<'_> {
         (1..=self.model.padded_vocab(self.vocab) / WORDS_PER_SAMPLE_MIN).contains(&self.head_samples)
     }
 
+    /// The factors of the products that give gate and up values.
+    pub fn gate_and_up_factors(&self) -> IntegerFactors {
+        match self.forward_factors {
+            IntegerFactors::Int16 if self.shortcuts.gate_and_up_of_bytes => self.backward_factors,
+            named => named,
+        }
+    }
+
+    /// How such `factors` are rounded in the layers' products with weights, and in the gradients of the experts' weights.
+    pub fn rounding_in_layers(&self, factors: IntegerFactors) -> Rounding {
+        match factors.rounding(self.precision) {
+            Rounding::Int7 if self.shortcuts.long_spans => Rounding::Int7By256,
+            rounding => rounding,
+        }
+    }
+
+    /// The form in which the backward pass sees gate and up values, whether it has kept them or computes them again.
+    pub fn kept_precision(&self) -> RowPrecision {
+        if self.shortcuts.rounds_activations { RowPrecision::Int8 } else { RowPrecision::F32 }
+    }
+
+    /// As [`crate::Engine::kept_bytes_per_row`].
+    pub fn kept_bytes_per_row(&self) -> usize {
+        self.kept_bytes(self.model.expert_width)
+    }
+
+    /// What a layer's shared experts keep of each token, unless the pass recomputes. The backward pass takes their input
+    /// from bfloat16, and cuts a token chunk into tiles as one sequence, so both must be what the forward pass had.
+    pub fn kept_shared_bytes_per_token(&self) -> usize {
+        let is_alike = self.shortcuts.rounds_activations && self.model.seq_len.is_multiple_of(SPAN);
+        if is_alike { self.kept_bytes(self.model.mlp_width(self.model.dense_layers)) } else { 0 }
+    }
+
+    fn kept_bytes(&self, width: usize) -> usize {
+        if self.model.hidden < KEPT_HIDDEN_MIN { 0 } else { 2 * self.kept_precision().bytes(width) }
+    }
+
     /// The model's shape and costs. It is the same on every processor.
     pub fn description(&self) -> ModelDescription {
         let ModelConfig { hidden, seq_len, experts, top_k, dense_layers, .. } = *self.model;
@@ -69,17 +126,22 @@ impl NativeJob<'_> {
         // No path packs weights less tightly than the portable one.
         let products = Products { path: Path::PORTABLE, rounding: self.precision.rounding() };
         // A matrix is packed once for each direction.
-        let linear_bytes = |backward, outputs, inputs| {
-            Right::bytes(products, inputs, outputs) + Right::bytes(backward, outputs, inputs)
+        let linear_bytes = |[forward, backward]: [Products; 2], outputs, inputs| {
+            Right::bytes(forward, inputs, outputs) + Right::bytes(backward, outputs, inputs)
         };
-        let backward = Products { rounding: self.backward_factors.rounding(self.precision), ..products };
+        let [backward, gate_and_up] = [self.backward_factors, self.gate_and_up_factors()]
+            .map(|factors| Products { rounding: self.rounding_in_layers(factors), ..products });
         let row_bytes = hidden * F32_BYTES;
         let tensor_bytes = |Tensor { shape, range, role, .. }: &Tensor| match role {
             _ if range.is_empty() => 0,
-            Role::Projection | Role::ExpertOutput => linear_bytes(backward, shape[0], shape[1]),
-            Role::Router => linear_bytes(products, experts, hidden) + experts * row_bytes,
+            Role::Projection | Role::ExpertOutput => linear_bytes([products, backward], shape[0], shape[1]),
+            Role::Router => linear_bytes([products; 2], experts, hidden) + experts * row_bytes,
             Role::Norm | Role::Bias | Role::AdapterA | Role::AdapterB => range.len() * F32_BYTES,
             Role::Vocabulary | Role::RouterInput => 0,
+        };
+        let expert_tensor_bytes = |tensor: &Tensor| match tensor.role {
+            Role::Projection => linear_bytes([gate_and_up, backward], tensor.shape[0], tensor.shape[1]),
+            _ => tensor_bytes(tensor),
         };
         // A query meets half of the keys and half of the values, on average.
         let attention_macs = seq_len * (query_width + result_width) / 2;
@@ -100,18 +162,19 @@ impl NativeJob<'_> {
                 _ => chunk_size(chunk.len()),
             };
             let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
-                + if stage == layout.head.0 { linear_bytes(products, vocab, hidden) } else { 0 };
+                + if stage == layout.head.0 { linear_bytes([products; 2], vocab, hidden) } else { 0 };
             let [scratch_bytes_per_token, scratch_bytes] = match stage {
                 _ if is_head => [0, head_scratch_bytes(self, vocab, hidden, is_head_frozen)],
                 0 => [self.layer_scratch_bytes_per_token(0).max(layer_scratch_bytes), 0],
                 _ => [layer_scratch_bytes, 0],
             };
-            let choice_bytes = if is_head { 0 } else { choice_bytes };
+            let [choice_bytes, shared_bytes] =
+                if is_head { [0, 0] } else { [choice_bytes, self.kept_shared_bytes_per_token()] };
             Stage {
                 chunks: layout.chunks[stage].iter().map(size).collect(),
                 weights_bytes: weights_bytes as u64,
                 macs_per_token: (matrix_macs(&layout.stages[stage]) + PRODUCTS_BOTH_WAYS * other_macs) as u64,
-                activation_bytes_per_token: (choice_bytes + layers * saved_layer_bytes) as u64,
+                activation_bytes_per_token: (choice_bytes + shared_bytes + layers * saved_layer_bytes) as u64,
                 recomputed_activation_bytes_per_token: (choice_bytes + layers * row_bytes) as u64,
                 scratch_bytes_per_token: scratch_bytes_per_token as u64,
                 scratch_bytes: scratch_bytes as u64,
@@ -132,7 +195,7 @@ impl NativeJob<'_> {
             frozen_experts: layout.frozen_experts.clone(),
             freezes_experts_in_f32: self.model.frozen_in_f32 == Some(FrozenInF32::All),
             expert_adapters: (adapter_parameters > 0).then(|| chunk_size(adapter_parameters)),
-            expert_weights_bytes: layout.expert_of(0).tensors().iter().map(tensor_bytes).sum::<usize>()
+            expert_weights_bytes: layout.expert_of(0).tensors().iter().map(expert_tensor_bytes).sum::<usize>()
                 as u64,
             expert_macs_per_row: (expert_macs / moe_layers) as u64,
             live_bytes_per_token: 2 * row_bytes as u64,

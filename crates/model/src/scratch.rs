@@ -60,6 +60,10 @@ impl NativeJob<'_> {
         let values_per_row = 7 * config.hidden.max(config.result_width())
             + if config.qk_norm { 5 } else { 3 } * query_width
             + 3 * mlp_width / 2;
-        (config.seq_len * values_per_key + SPAN * values_per_row) * F32_BYTES
+        // With long spans, an expert's backward pass has a larger tile: three chunks of values, and its factors as bytes.
+        let span = self.rounding_in_layers(self.backward_factors).span();
+        let long_tile_bytes =
+            (span - SPAN) * (3 * (span + SPAN) * F32_BYTES + 2 * (config.hidden + mlp_width));
+        (config.seq_len * values_per_key + SPAN * values_per_row) * F32_BYTES + long_tile_bytes
     }
 }

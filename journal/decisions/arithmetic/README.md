@@ -14,6 +14,7 @@
 | [checked-products](checked-products.md) | Every integer product has an exact checksum, and a host that fails one marks its jobs. |
 | [sampled-head](sampled-head.md) | The head's backward pass takes an unbiased sample of each token's words. |
 | [loss-of-cheaper-arithmetic](loss-of-cheaper-arithmetic.md) | Paired runs from scratch, at length and in tuning decide which arithmetic is the default. |
+| [cheaper-formats](cheaper-formats.md) | Wide jobs keep gate and up values as bytes and take them from 7 bits, with integers in attention and longer spans. |
 | [around-the-kernels](around-the-kernels.md) | The kernels are at their limit, so experts keep values in spare memory, and short chunks go together. |
 | [waiting-for-memory](waiting-for-memory.md) | Products prefetch for the short loops, and updates stay in the cache. tide still pays for the checksums. |
 | [cost-of-the-checks](cost-of-the-checks.md) | The same checks go through memory less often. Jobs are still much slower than without second runs. |

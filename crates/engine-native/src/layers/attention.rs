@@ -99,6 +99,7 @@ impl Model {
             let hidden = ViewMut::new(hidden_td, self.config.hidden);
             self.add_scaled(hidden, self.residual_factor, rows.view());
         });
+        self.round_tile(hidden_td);
         save(middle, hidden_td);
     }
 

@@ -10,6 +10,7 @@ mod expert;
 mod gates;
 mod head;
 mod heads;
+mod kept;
 mod latent;
 mod linear;
 mod matrix_gradients;
@@ -30,8 +31,8 @@ use router::RouterBackward;
 use token_sums::{LEAD_TILES, VectorSum};
 use trimtab_model::{MoeGradient, PassOptions, UnitGradient};
 use trimtab_numerics::{
-    Checksum, MACS_PER_VALUE, Matrix, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, share,
-    share_in_turns, update_rows_twice, with_chunk_room, with_room,
+    Checksum, MACS_PER_VALUE, Matrix, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, for_lanes,
+    share, share_in_turns, update_rows_twice, with_chunk_room, with_room,
 };
 
 use crate::model::Model;
@@ -80,11 +81,13 @@ pub(crate) struct Activations {
     d_shared_td: Option<Vec<f32>>,
 }
 
-/// One tile's hidden states before and after attention.
+/// One tile's hidden states before and after attention, and what its shared experts keep.
 #[derive(Default)]
 struct SavedTile {
     input: SavedMatrix,
     middle: SavedMatrix,
+    /// The shared experts' gate and up values, if they are kept. They bring their own checksums.
+    shared: Vec<Vec<f32>>,
 }
 
 impl Checksummed for SavedLayer {
@@ -128,7 +131,8 @@ impl Model {
                 let normed = ViewMut::new(normed_td, self.config.hidden);
                 weights.expert_norm.forward(self, View::new(hidden_td, self.config.hidden), normed);
                 if let Some(shared) = weights.shared.as_ref().filter(|_| adds_shared) {
-                    self.add_shared_to_tile(shared, normed_td, hidden_td);
+                    let keeps = keeps && self.keeps_shared && !weights.is_dense();
+                    saved.shared = self.add_shared_to_tile(shared, normed_td, hidden_td, keeps);
                 }
             },
         );
@@ -141,20 +145,42 @@ impl Model {
     }
 
     /// What [`Self::layer_forward`] leaves out unless it `adds_shared`.
-    pub fn add_shared(&self, shared: &ExpertWeights, normed_td: &[f32], hidden_td: &mut [f32]) {
+    pub fn add_shared(
+        &self,
+        shared: &ExpertWeights,
+        normed_td: &[f32],
+        hidden_td: &mut [f32],
+        saved: &mut SavedLayer,
+    ) {
         let macs = self.projection_macs(hidden_td.len() / self.config.hidden);
-        share(macs, self.by_tile(hidden_td), |(tile, hidden_td)| {
+        let mut saved = match saved {
+            SavedLayer::Activations(it) if self.keeps_shared => it.tiles.iter_mut(),
+            _ => Default::default(),
+        };
+        let tiles = self.by_tile(hidden_td).map(|tile| (tile, saved.next()));
+        share(macs, tiles, |((tile, hidden_td), saved)| {
             let normed_td = &normed_td[self.tokens_of(&tile).start * self.config.hidden..][..hidden_td.len()];
-            self.add_shared_to_tile(shared, normed_td, hidden_td);
+            let kept = self.add_shared_to_tile(shared, normed_td, hidden_td, saved.is_some());
+            if let Some(saved) = saved {
+                saved.shared = kept;
+            }
         });
     }
 
-    fn add_shared_to_tile(&self, shared: &ExpertWeights, normed_td: &[f32], hidden_td: &mut [f32]) {
+    /// Returns what [`Self::expert_forward`] does.
+    fn add_shared_to_tile(
+        &self,
+        shared: &ExpertWeights,
+        normed_td: &[f32],
+        hidden_td: &mut [f32],
+        keeps: bool,
+    ) -> Vec<Vec<f32>> {
         with_room(|TileRoom([outputs, _])| {
             let (outputs_td, factor) = (outputs.flat(hidden_td.len()), self.residual_factor);
-            self.expert_forward(shared, normed_td, outputs_td, None);
+            let kept = self.expert_forward(shared, normed_td, outputs_td, keeps);
             self.add_scaled_hidden(hidden_td, factor, outputs_td);
-        });
+            kept
+        })
     }
 
     /// Takes `d_hidden_td` back through the shared experts alone, and adds the result to what is `saved`.
@@ -173,7 +199,7 @@ impl Model {
             let normed_td = self.norm_again(weights, &activations.tiles, room.normed.flat(d_hidden_td.len()));
             self.shared_backward(
                 weights,
-                normed_td,
+                (normed_td, take_kept(&mut activations.tiles)),
                 [d_hidden_td, &mut d_shared_td],
                 gradient,
                 &mut room.shared,
@@ -193,12 +219,20 @@ impl Model {
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
     ) {
-        let Activations { tiles, attention, d_shared_td } =
+        let Activations { mut tiles, attention, d_shared_td } =
             self.activations(weights, document_starts_t, saved);
         with_chunk_room(|room| {
-            self.feed_forward_backward(weights, (&tiles, d_shared_td), routed, d_hidden_td, gradient, room);
+            self.feed_forward_backward(
+                weights,
+                (&mut tiles, d_shared_td),
+                routed,
+                d_hidden_td,
+                gradient,
+                room,
+            );
             self.attention_backward(weights, (&tiles, attention), d_hidden_td, gradient, &mut room.attention);
         });
+        self.round_hidden(d_hidden_td);
     }
 
     fn activations(
@@ -235,7 +269,7 @@ impl Model {
     fn feed_forward_backward(
         &self,
         weights: &LayerWeights,
-        (saved, ahead_td): (&[SavedTile], Option<Vec<f32>>),
+        (saved, ahead_td): (&mut [SavedTile], Option<Vec<f32>>),
         routed: Option<(&Choices, MoeGradient)>,
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
@@ -247,7 +281,8 @@ impl Model {
             (self.norm_again(weights, saved, room.normed.flat(values)), values * MACS_PER_VALUE);
         let d_shared_td = ahead_td.as_deref().or_else(|| {
             let d_rows_td = weights.shared.as_ref().map(|_| room.d_shared.flat(values))?;
-            self.shared_backward(weights, normed_td, [d_hidden_td, d_rows_td], gradient, &mut room.shared);
+            let inputs = (normed_td, take_kept(saved));
+            self.shared_backward(weights, inputs, [d_hidden_td, d_rows_td], gradient, &mut room.shared);
             Some(d_rows_td)
         });
         let router = routed.map(|routed| RouterBackward::new(self, weights, normed_td, routed));
@@ -303,7 +338,7 @@ impl Model {
     fn shared_backward(
         &self,
         weights: &LayerWeights,
-        normed_td: &[f32],
+        (normed_td, kept): (&[f32], Vec<Vec<f32>>),
         [d_hidden_td, d_rows_td]: [&mut [f32]; 2],
         gradient: &UnitGradient,
         scratch: &mut expert::Scratch,
@@ -321,7 +356,8 @@ impl Model {
             vector: offsets.stage,
             offset: offsets.shared,
         };
-        self.expert_backward(shared, (normed_td, None), d_rows_td, gates_t, place, scratch);
+        let kept = (!kept.is_empty()).then_some(&kept[..]);
+        self.expert_backward(shared, (normed_td, kept), d_rows_td, gates_t, place, scratch);
     }
 
     /// Writes the norm of a tile's saved hidden states, and returns those.
@@ -338,14 +374,33 @@ impl Model {
         View::new(hidden_td, self.config.hidden)
     }
 
-    /// Adds a token chunk's `values_td` to its `sums_td`.
+    /// Adds the routed experts' `values_td` to a token chunk's hidden states, which ends a layer.
     pub fn add_rows(&self, sums_td: &mut [f32], values_td: &[f32]) {
         let tile = linear::TILE_ROWS * self.config.hidden;
         share(
             sums_td.len() * MACS_PER_VALUE,
             sums_td.chunks_mut(tile).zip(values_td.chunks(tile)),
-            |(sums, values)| self.add_scaled_hidden(sums, 1.0, values),
+            |(sums, values)| {
+                self.add_scaled_hidden(sums, 1.0, values);
+                self.round_tile(sums);
+            },
         );
+    }
+
+    /// Rounds a token chunk's hidden states, or their gradient, to bfloat16 if the job does so.
+    fn round_hidden(&self, values_td: &mut [f32]) {
+        if self.shortcuts.rounds_activations {
+            share(values_td.len() * MACS_PER_VALUE, self.by_tile(values_td), |(_, it)| self.round_tile(it));
+        }
+    }
+
+    /// The same for one tile.
+    fn round_tile(&self, values_td: &mut [f32]) {
+        if self.shortcuts.rounds_activations {
+            update_rows_twice([ViewMut::new(values_td, self.config.hidden)], |_, [rows]| {
+                dispatch!(self.path(), round_rows(rows))
+            });
+        }
     }
 
     /// `sums += factor * rows`, fused.
@@ -367,4 +422,17 @@ fn add_scaled_rows<V: Vector>(mut sums: ViewMut, factor: f32, rows: View) {
     for row in 0..sums.height() {
         add_scaled::<V>(sums.row_mut(row), factor, rows.row(row));
     }
+}
+
+#[inline(always)]
+fn round_rows<V: Vector>(mut rows: ViewMut) {
+    for row in 0..rows.height() {
+        let row = rows.row_mut(row);
+        for_lanes!(row.len(), |at| V::read(row, at).round_factor().write(row, at));
+    }
+}
+
+/// What the shared experts have kept of a token chunk, if anything.
+fn take_kept(tiles: &mut [SavedTile]) -> Vec<Vec<f32>> {
+    tiles.iter_mut().flat_map(|it| std::mem::take(&mut it.shared)).collect()
 }

@@ -27,16 +27,22 @@ pub(super) const LEAD_TILES: usize = 32;
 pub(super) struct Columns {
     width: usize,
     unit_rows: Option<usize>,
+    /// Whether it is an expert's, whose tiles are spans of [`Model::backward`].
+    is_of_expert: bool,
     packed: Factor,
     /// Adapters take each factor on both sides of a product, so a model that has them fills these instead.
     plain: Vec<RwLock<SavedMatrix>>,
 }
 
 impl Columns {
-    /// With `unit_rows`, the next shape is one tile of several units, each of which is packed by itself.
+    /// For an expert. With `unit_rows`, the next shape is one tile of several units, each of which is packed by itself.
     pub fn by_unit(&mut self, unit_rows: Option<usize>) -> &mut Self {
-        self.unit_rows = unit_rows;
+        (self.unit_rows, self.is_of_expert) = (unit_rows, true);
         self
+    }
+
+    fn products(&self, model: &Model) -> Products {
+        if self.is_of_expert { model.backward } else { model.backward_by_tile }
     }
 
     /// Sets the shape, for a linear layer's inputs.
@@ -57,6 +63,7 @@ impl Columns {
         reshape: fn(&mut Right, Products, usize, usize),
     ) {
         self.width = width;
+        let products = self.products(model);
         assert!(self.unit_rows.is_none() || sequences == 1 && height <= TILE_ROWS);
         // A postponed gradient keeps the last ones.
         if Arc::strong_count(&self.packed) > 1 {
@@ -69,7 +76,7 @@ impl Columns {
             self.plain.iter_mut().for_each(|it| it.get_mut().reshape(model.precision, height, width));
         } else {
             let parts = packed.iter_mut().zip(tiles(sequences * height, self.unit_rows.unwrap_or(height)));
-            parts.for_each(|(it, rows)| reshape(it.get_mut(), model.backward, rows.len(), width));
+            parts.for_each(|(it, rows)| reshape(it.get_mut(), products, rows.len(), width));
         }
     }
 
@@ -93,9 +100,9 @@ impl Columns {
             self.plain[*sequence].write().write(model.path(), positions.start, rows);
         } else if let Some(unit_rows) = self.unit_rows {
             let units = self.packed.iter().zip(tiles(rows.height(), unit_rows));
-            units.for_each(|(it, unit)| it.write().pack_rows(model.backward, 0, rows.rows(unit)));
+            units.for_each(|(it, unit)| it.write().pack_rows(self.products(model), 0, rows.rows(unit)));
         } else {
-            self.packed[*sequence].write().pack_rows(model.backward, positions.start, rows);
+            self.packed[*sequence].write().pack_rows(self.products(model), positions.start, rows);
         }
     }
 
@@ -171,7 +178,8 @@ impl Model {
             per_unit: if sum.d_outputs.unit_rows.is_some() { 1 } else { sum.d_outputs.packed.len() },
             place: sum.place,
         });
-        add_matrix_gradients(self.backward, matrices.collect(), tokens, gradients);
+        let products = sums.first().map_or(self.backward, |sum| sum.inputs.products(self));
+        add_matrix_gradients(products, matrices.collect(), tokens, gradients);
     }
 }
 

@@ -104,6 +104,29 @@ async fn products_of_bytes() {
 }
 
 #[tokio::test]
+async fn the_rules_of_cheaper_arithmetic() {
+    use trimtab_job::Rule::*;
+    const DIGESTS: &[(u32, &str)] = &[(6, "0")];
+    let rules = [RoundsActivations, IntegerAttention, GateAndUpOfBytes, LongSpans].map(|it| it as u64);
+    let rules = format!("rules={}", rules.iter().sum::<u64>());
+    // Three hosts in a pipeline keep gate and up values, and one host computes the shared experts' again.
+    for (hosts, plan) in [(3, "parallelism.pipeline_stages=2"), (1, "parallelism.recompute=true")] {
+        let fixture = Fixture::new(&[
+            "model.hidden=264",
+            "model.expert_width=150",
+            "model.shared_experts=1",
+            "model.seq_len=256",
+            "tokens_per_step=1536",
+            "numerics.backward_factors='int7'",
+            &rules,
+            plan,
+        ]);
+        let digest = fixture.last_step(hosts).await.state_digest();
+        assert_eq!((NUMERICS_VERSION, &*digest), DIGESTS[DIGESTS.len() - 1]);
+    }
+}
+
+#[tokio::test]
 async fn late_counts_and_tiny_gradients() {
     let from_small_weights = ["optimizer.kind='muon'", "model.init_std=0.001"];
     let fixtures = [

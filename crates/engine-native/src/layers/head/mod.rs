@@ -15,7 +15,7 @@ use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
 use parking_lot::Mutex;
-use trimtab_model::{BAND_LOGITS_MAX, Directions, IGNORED_TARGET, UnitGradient, preemption_point};
+use trimtab_model::{BAND_LOGITS_MAX, Directions, IGNORED_TARGET, Layout, UnitGradient, preemption_point};
 use trimtab_numerics::{
     Checksum, Left, Matrix, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch, for_lanes, math,
     share, tiles, update_rows_twice, update_twice,
@@ -49,8 +49,10 @@ enum Backward {
 impl Part for HeadMatrix {
     type Index = ();
 
-    fn stage(model: &Model, (): ()) -> usize {
-        model.layout.head.0
+    const HAS_MLP: bool = false;
+
+    fn layout(model: &Model, (): ()) -> &Layout {
+        &model.layout.stages[model.layout.head.0]
     }
 
     fn load(loader @ Loader { model, directions, .. }: Loader, (): ()) -> Self {
@@ -167,6 +169,7 @@ impl Model {
             );
             rows.copy_from_slice(d_rows);
         }
+        self.round_hidden(hidden_td);
         update_twice([d_norm_weight.view_mut()], |[mut d_norm_weight]| {
             d_norm_weight.row_mut(0).iter_mut().for_each(|it| *it /= self.config.logits_scaling as f32);
         });
