@@ -2,7 +2,7 @@
 
 **Problem.** With [bytes in the backward products](products-of-bytes.md) and [a sampled head](sampled-head.md), the 16-bit kernel is still 39% of reef's passes. But rotated 7 bits in every forward product raise a trained model's loss by over 1%.
 
-**Choice.** Forward products keep 16 bits by default. `numerics.logit_factors` offers plain bytes in the head, and `numerics.forward_factors` in the layers. Both are off, since no study has trained with them.
+**Choice.** Forward products keep 16 bits by default. `numerics.logit_factors` offers plain bytes in the head, and `numerics.forward_factors` in the layers. Both are off. Wide jobs have since been given [gate and up from bytes](cheaper-formats.md).
 
 ## What each idea costs a trained model
 

@@ -106,7 +106,7 @@ async fn products_of_bytes() {
 #[tokio::test]
 async fn the_rules_of_cheaper_arithmetic() {
     use trimtab_job::Rule::*;
-    const DIGESTS: &[(u32, &str)] = &[(6, "0")];
+    const DIGESTS: &[(u32, &str)] = &[(6, "04a7c14a20a475d9")];
     let rules = [RoundsActivations, IntegerAttention, GateAndUpOfBytes, LongSpans].map(|it| it as u64);
     let rules = format!("rules={}", rules.iter().sum::<u64>());
     // Three hosts in a pipeline keep gate and up values, and one host computes the shared experts' again.
