@@ -124,7 +124,14 @@ PARTS: dict[str, Keys] = {
         "init.path": Path("smol-moe"),
     },
 }
-SCORED_TOKENS = {"long": 786_432, "scratch": 196_608, "tuning": 24_576, "wide": 196_608, "continued": 196_608, "published": 15_360}
+SCORED_TOKENS = {
+    "long": 786_432,
+    "scratch": 196_608,
+    "tuning": 24_576,
+    "wide": 196_608,
+    "continued": 196_608,
+    "published": 15_360,
+}
 BASELINE = "int16"
 ARMS: dict[str, Keys] = {
     BASELINE: {},

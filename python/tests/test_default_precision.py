@@ -111,10 +111,10 @@ JOBS = {
     "wide-muon": WIDE,
     # It gets the cheaper arithmetic.
     "wide-adamw": WIDE | {"optimizer.kind": "adamw"},
-    # It gets the rules of cheaper arithmetic too, and its queries see a whole span of keys.
+    # It has all rules of cheaper arithmetic, one of which needs larger steps to be the default.
     "wider-adamw": WIDE
     | {"optimizer.kind": "adamw", "model.hidden": 512, "model.expert_width": 160, "model.seq_len": 256}
-    | {"tokens_per_step": 32_768, "steps": 2},
+    | {"rules": 128 + 256 + 512 + 1024, "steps": 2},
     # The gradients of its queries and keys are far below AdamW's epsilon.
     "muon-from-small-weights": MUON | {"model.init_std": 0.003},
     # The balance term is that of the whole batch only if that is one microbatch.
