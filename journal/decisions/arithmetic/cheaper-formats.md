@@ -31,12 +31,12 @@ With AVX2 forced, the first three rules with kept values took 8.34 against 12.15
 
 Once gate and up come from 7 bits, keeping them gained almost nothing here. It should save about a tenth, by its multiply-adds. That process had the slowest head, and kept values also need fresh memory, so this needs idle cores.
 
-**No whole job was timed against `79db17ff`.** The last such figure for a slice of abyss was 0.8, so these rules alone give about 1.15 (modelled), and the aim of 1.4 is not shown.
+**No slice of abyss was timed against `79db17ff`, so the aim of 1.4 is not shown.** The last such figure was 0.8, and these rules alone would make it about 1.15 (modelled).
 
 ## What they cost in loss
 
 The limit is 0.3% more held-out loss than the same seed has with 7-bit backward products alone. `bench/arithmetic_study.py` trains with `trimtab run` and AdamW, and transformers scores each export in `f32`.
-There were about five core-hours, so we tested whole bundles, and no rule by itself.
+There were about four core-hours, so we tested whole bundles, and no rule by itself.
 
 | Part | Start | Model | Steps × tokens |
 |---|---|---|---|
@@ -44,7 +44,17 @@ There were about five core-hours, so we tested whole bundles, and no rule by its
 | `continued` | The end of `wide`'s first seed, with other batches | The same | 60 × 32,768 |
 | `published` | SmolLM2-135M-Instruct | Its last MLP becomes a shared expert, beside two routed ones that start by adding nothing. Sequences of 1,024. | 30 × 2,048 |
 
-RESULTS
+The last column is what the job itself reported, on a smaller sample and with its own forward products. The errors are standard errors over seeds.
+
+| Part | Arm | Seeds | Loss without it | Cost, % | As reported, % |
+|---|---|---|---|---|---|
+| `wide` | **All four rules** | 3 | 3.2307 | **-0.08 ± 0.10** | -0.11 ± 0.19 |
+| `wide` | No long spans, but all forward products from 7 bits | 5 | 3.2251 | +0.05 ± 0.09 | +0.03 ± 0.10 |
+| `continued` | **All four rules** | 3 | 3.0526 | **+0.001 ± 0.003** | -0.001 ± 0.004 |
+| `published` | **All four rules** | 2 | 2.2739 | **-0.04 ± 0.02** | +0.07 in both |
+| `published` | No long spans | 1 | 2.2738 | +0.015 | +0.11 |
+
+No pair of the fourteen is above the limit. But errors from two or three seeds are themselves rough: with all four rules from random weights, a one-sided 95% bound is +0.21%.
 
 **What this cannot resolve.**
 
@@ -66,7 +76,7 @@ This is an emulation in PyTorch on SmolLM2-135M-Instruct, with 768 tokens, once.
 | Gate, up and attention's projections | 7.7 | 18.3% |
 | All, with spans of 512 and the rest | 18.8 | 25.8% |
 
-So gate and up from bytes would raise the held-out loss that a job reports by about 0.2%, which is what rule 16 was made to end. **An evaluation therefore keeps 16 bits for them,** and arranges those weights at each use.
+So gate and up from bytes would raise the held-out loss that a job reports, by 0.2% here and 0.1% in the study, which is what rule 16 was made to end. **An evaluation therefore keeps 16 bits for them,** and arranges those weights at each use.
 That should about double the time of its experts (modelled), which is why jobs with small steps do not get the rule.
 
 ## Other choices
