@@ -25,6 +25,8 @@ pub enum Instructions {
     Avx512Vnni,
     /// For Zen 4 and later: `vdpbf16ps` for bfloat16, and `vpdpwssd` with Winograd's form for integers.
     Avx512Bf16,
+    /// For Arm, with `sdot` for products of bytes.
+    Neon,
 }
 
 /// `TRIMTAB_SIMD` names no path that this processor has.
@@ -56,6 +58,8 @@ impl Path {
             paths.extend(vnni.then_some(Self(Instructions::Avx512Vnni)));
             paths.extend(bf16.then_some(paired));
         }
+        #[cfg(all(target_arch = "aarch64", target_endian = "little"))]
+        paths.extend(std::arch::is_aarch64_feature_detected!("dotprod").then_some(Self(Instructions::Neon)));
         paths
     }
 
@@ -93,7 +97,7 @@ impl Path {
 
     /// As [`crate::Vector::MANY_REGISTERS`].
     pub(crate) fn has_many_registers(self) -> bool {
-        !matches!(self.0, Instructions::Portable | Instructions::Avx2)
+        !matches!(self.0, Instructions::Portable | Instructions::Avx2 | Instructions::Neon)
     }
 
     /// [`Self::available`], and AMD's path wherever its products of integers can run, which need no bfloat16.
@@ -141,6 +145,7 @@ impl fmt::Display for Path {
             Instructions::Avx512 => "avx512",
             Instructions::Avx512Vnni => "avx512vnni",
             Instructions::Avx512Bf16 => "avx512bf16",
+            Instructions::Neon => "neon",
         })
     }
 }
@@ -178,6 +183,19 @@ pub mod x86 {
     }
 }
 
+#[cfg(target_arch = "aarch64")]
+#[doc(hidden)]
+#[allow(clippy::missing_safety_doc)]
+pub mod arm {
+    pub use crate::vector::neon::Neon;
+
+    #[inline(never)]
+    #[target_feature(enable = "neon,dotprod")]
+    pub fn with_neon<R>(kernel: impl FnOnce() -> R) -> R {
+        kernel()
+    }
+}
+
 /// `dispatch!(path, kernel(a, b))` calls `kernel::<V>(a, b)` with the [`crate::Vector`] of `path`.
 #[macro_export]
 macro_rules! dispatch {
@@ -198,6 +216,13 @@ macro_rules! dispatch {
                 let kernel = $crate::path::inlined_once(#[inline(always)] || $($kernel)::+::<path::x86::Avx2>($($argument),*));
                 // SAFETY: as above.
                 unsafe { path::x86::with_avx2(kernel) }
+            }
+            #[cfg(target_arch = "aarch64")]
+            #[allow(unsafe_code)]
+            path::Instructions::Neon => {
+                let kernel = $crate::path::inlined_once(#[inline(always)] || $($kernel)::+::<path::arm::Neon>($($argument),*));
+                // SAFETY: a `Path` exists only for instructions that this processor has.
+                unsafe { path::arm::with_neon(kernel) }
             }
             _ => path::run_portable(#[inline(always)] || $($kernel)::+::<path::Portable>($($argument),*)),
         }

@@ -12,6 +12,8 @@
 pub(crate) mod avx2;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod avx512;
+#[cfg(target_arch = "aarch64")]
+pub(crate) mod neon;
 pub(crate) mod portable;
 
 use std::ops::{Add, Div, Mul, Sub};
@@ -362,6 +364,97 @@ mod tests {
     #[inline(always)]
     fn exp2_and_sigmoid<V: Vector>(value: f32) -> [f32; 2] {
         [V::splat(value).exp2().largest(), V::splat(value).sigmoid().largest()]
+    }
+
+    /// The bits of every operation that a path defines for itself.
+    #[inline(always)]
+    fn all_operations<V: Vector>([a, b, c]: &[[f32; LANES]; 3], count: usize) -> Vec<u32> {
+        let (bytes, [a, b, c]) =
+            (bytemuck::cast::<_, [[u8; LANES]; 4]>(*a)[0], [V::load(a), V::load(b), V::load(c)]);
+        let ([zipped, rest], [high, low], mut low_bytes) = (a.zip(b), a.split_high_halves(), [0; LANES]);
+        let (square, small) = (
+            [a, b, c, a - b, b - c, c - a, a + b, b + c, a * b, c, b, a, zipped, rest, high, a * c],
+            f32::from_bits(0x3f01_0720),
+        );
+        a.store_low_bytes(&mut low_bytes);
+        let vectors = [
+            [
+                a / b,
+                a.mul_add(b, c),
+                a.max(b),
+                a.min(b),
+                a.if_greater(b, c, a),
+                a.first_or(count, b),
+                (a * a).sqrt(),
+            ],
+            [
+                a.low_bits_as_exponent(),
+                a.round_factor(),
+                a.swap_neighbours(),
+                a.sum_and_difference_of_halves(),
+                low,
+                rest,
+                zipped,
+            ],
+            [
+                a.words_across(b),
+                a.words_along(b),
+                high.join_high_halves(b),
+                a.add_word_products(b, c),
+                a.add_words(b),
+                a.add_bytes(b),
+                a.opaque(),
+            ],
+            [
+                a.add_integers(b),
+                a.negate_integers(),
+                a.multiply_integers(b),
+                a.rotate_bits(),
+                a.or_difference(b, c),
+                a.integers_as_floats(),
+                a.nearest_integers(),
+            ],
+            [
+                V::splat(small).byte_products(a),
+                a.byte_products(V::splat(small)),
+                V::load_bytes(&bytes),
+                (a * a).max_magnitude(b),
+                a.larger_magnitude(b),
+                V::load_bytes(&low_bytes),
+                high,
+            ],
+            [
+                V::sums::<true>(&square),
+                V::sums::<false>(&square),
+                V::largest_of_each(&square),
+                V::transpose(square)[count % LANES],
+                V::splat(a.sum()),
+                V::splat(a.largest()),
+                a * b,
+            ],
+        ];
+        let mut bits = vec![a.largest_bits(), a.sign_bits().into(), a.sum_of_integers()];
+        for vector in vectors.as_flattened() {
+            let mut line = [0.0; LANES];
+            vector.store(&mut line);
+            a.write(&mut line[..count.min(LANES) / 4], 0);
+            bits.extend(line.map(f32::to_bits));
+        }
+        bits
+    }
+
+    #[test]
+    fn every_path_has_the_bits_of_the_portable_one() {
+        for seed in 0..200 {
+            let random = crate::Random::new(seed, "lanes");
+            // Sizes from 2^-61 to 2^37, so that no result is a NaN.
+            let value = |at: usize| {
+                random.normal(at as u64) * crate::power_of_two(seed as i16 % 96 - 60) + f32::MIN_POSITIVE
+            };
+            let values = [0, 1, 2].map(|line| std::array::from_fn(|lane| value(line * LANES + lane)));
+            let on = |path| dispatch!(path, all_operations(&values, seed as usize % 19));
+            assert!(Path::available().into_iter().all(|path| on(path) == on(Path::PORTABLE)), "{seed}");
+        }
     }
 
     #[test]

@@ -77,14 +77,6 @@ fn add_four_word_products(sums: [i32; 4], a: [i32; 4], b: [i32; 4]) -> [i32; 4] 
         use std::arch::x86_64::{_mm_add_epi32, _mm_madd_epi16};
         _mm_add_epi32(must_cast(sums), _mm_madd_epi16(must_cast(a), must_cast(b)))
     });
-    #[cfg(all(target_arch = "aarch64", target_feature = "neon"))]
-    // SAFETY: the target has NEON, and the transmutes are between four `i32` and a vector of them.
-    return unsafe {
-        use std::arch::aarch64::{int32x4_t, vmlal_s16, vmovn_s32, vshrn_n_s32};
-        let [sums, a, b]: [int32x4_t; 3] = std::mem::transmute([sums, a, b]);
-        let low = vmlal_s16(sums, vmovn_s32(a), vmovn_s32(b));
-        std::mem::transmute::<int32x4_t, [i32; 4]>(vmlal_s16(low, vshrn_n_s32::<16>(a), vshrn_n_s32::<16>(b)))
-    };
     std::array::from_fn(|lane| {
         let (low, high) = ((a[lane] << 16 >> 16) * (b[lane] << 16 >> 16), (a[lane] >> 16) * (b[lane] >> 16));
         sums[lane].wrapping_add(low).wrapping_add(high)

@@ -114,10 +114,72 @@ pub fn multiply(path: Path, left: Factor, right: Factor, out: ViewMut, resume: b
     let kernel = match (path.instructions(), rounding.is_to_bytes().then(|| ByteSums::on(path, rounding))) {
         #[cfg(target_arch = "x86_64")]
         (instructions, sums) if path != Path::PORTABLE => x86::kernel_for(instructions, sums),
+        #[cfg(target_arch = "aarch64")]
+        (Instructions::Neon, _) => arm::kernel_for(rounding),
         (_, Some(_)) => pieces::multiply::<PortableBytes>,
         (_, None) => pieces::multiply::<Portable>,
     };
     kernel(left, right, out, resume);
+}
+
+/// Defines [`Multiplier::enter`].
+#[allow(unused_macros)]
+macro_rules! enter {
+    ($with:ident) => {
+        #[inline(always)]
+        fn enter(kernel: impl FnOnce()) {
+            unsafe { $with(kernel) }
+        }
+    };
+}
+
+#[cfg(target_arch = "aarch64")]
+mod arm {
+    use super::super::bytes::flip_signs;
+    use super::{ByteSums, Factor, Multiplier, pieces};
+    use crate::path::arm::{Neon, with_neon};
+    use crate::{Rounding, Vector, ViewMut};
+
+    pub fn kernel_for(rounding: Rounding) -> fn(Factor, Factor, ViewMut, bool) {
+        match rounding {
+            Rounding::Int8 => pieces::multiply::<Bytes<true>>,
+            _ if rounding.is_to_bytes() => pieces::multiply::<Bytes<false>>,
+            _ => pieces::multiply::<Neon>,
+        }
+    }
+
+    /// Only half of a Neoverse core's vector pipes can multiply 16-bit integers.
+    impl Multiplier for Neon {
+        type V = Self;
+        const CROSSED_ROWS: usize = 4;
+        enter!(with_neon);
+
+        /// Words are taken apart before they are added, so that all rows of a tile share that work.
+        #[inline(always)]
+        fn add_crossed(sum: Self, [a0, a1]: [Self; 2], [b0, b1]: [Self; 2]) -> Self {
+            sum.add_products_of_halves(a0.halves().add(b1.halves()), a1.halves().add(b0.halves())).opaque()
+        }
+    }
+
+    pub struct Bytes<const HAS_EIGHT_BITS: bool>;
+
+    impl<const HAS_EIGHT_BITS: bool> Multiplier for Bytes<HAS_EIGHT_BITS> {
+        type V = Neon;
+        const BYTES: Option<ByteSums> = Some(ByteSums::Whole);
+        enter!(with_neon);
+
+        /// With its bias, a byte of 7 bits is still below 128, so it can be read as signed. One of 8 first loses 128.
+        #[inline(always)]
+        fn add(sum: Neon, a: Neon, b: Neon) -> Neon {
+            unsafe {
+                if !HAS_EIGHT_BITS {
+                    return sum.add_signed_byte_products(a, b);
+                }
+                let lost = Neon::splat(0.0).add_signed_byte_products(flip_signs(Neon::splat(0.0)), b);
+                sum.add_signed_byte_products(flip_signs(a), b).add_integers(lost.negate_integers())
+            }
+        }
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -146,18 +208,8 @@ mod x86 {
             (Instructions::Avx512Vnni | Instructions::Avx512Bf16, Some(_)) => {
                 pieces::multiply::<VnniBytes<0>>
             }
-            (Instructions::Portable, _) => unreachable!("it has its own kernels"),
+            (Instructions::Portable | Instructions::Neon, _) => unreachable!("it has its own kernels"),
         }
-    }
-
-    /// Defines [`Multiplier::enter`].
-    macro_rules! enter {
-        ($with:ident) => {
-            #[inline(always)]
-            fn enter(kernel: impl FnOnce()) {
-                unsafe { $with(kernel) }
-            }
-        };
     }
 
     /// Defines `sum + (a[0] + b[1]) * (a[1] + b[0])`, given the instructions that multiply `x` by `y` and add.
