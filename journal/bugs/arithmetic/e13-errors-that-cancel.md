@@ -15,4 +15,6 @@ The factors are added up anew for each product. Sums that were stored with them 
 Dev builds from before and after ran the jobs of `bench/step_cost.py` at once on one core of a busy AMD EPYC, with equal digests. In two rounds, steps took 3% longer at tide's widths, and 12% and 5% longer at ocean's.
 That includes the fixes of E12 and SN2.
 
+**Later.** The weighted checksum [took the place of the plain one](../../decisions/arithmetic/one-checksum-and-long-spans.md), with a total for each piece of a product.
+
 **What remains.** Both checksums are modulo 2^32. Opposite errors in bit *b* of two sums still pass with a chance of about 2^(*b* - 31).

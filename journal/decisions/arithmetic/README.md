@@ -18,4 +18,6 @@
 | [around-the-kernels](around-the-kernels.md) | The kernels are at their limit, so experts keep values in spare memory, and short chunks go together. |
 | [waiting-for-memory](waiting-for-memory.md) | Products prefetch for the short loops, and updates stay in the cache. tide still pays for the checksums. |
 | [cost-of-the-checks](cost-of-the-checks.md) | The same checks go through memory less often. Jobs are still much slower than without second runs. |
+| [one-checksum-and-long-spans](one-checksum-and-long-spans.md) | Factors store weighted sums, second runs compare as they write, and 7 bits can share a scale among 256 values. |
+| [arm-and-amx](arm-and-amx.md) | Arm has vector code with the same bits, tested under QEMU. AMX has only a design. |
 | [cost-of-muon](cost-of-muon.md) | Muon goes by tiles that threads share, and is now bound by its products. |

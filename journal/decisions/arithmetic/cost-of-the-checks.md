@@ -3,7 +3,7 @@
 **The problem.** [The second runs](../../bugs/arithmetic/e11-e12-e13-unchecked-arithmetic.md) and [the second checksum](../../bugs/arithmetic/e13-errors-that-cancel.md) came after `79db17ff`, and no reference job may be slower than that release.
 
 **The choice.** The same checks go through memory less often, and most of [the work of `fbd7cd43`](waiting-for-memory.md) is back. No bit changes. That wins back a fifth to a third of the loss.
-**Every job below is still much slower than `79db17ff`, so the aim is missed.**
+**Every job below is still much slower than `79db17ff`, so the aim is missed.** [A later entry](one-checksum-and-long-spans.md) wins back some more.
 
 ## Whole jobs
 
