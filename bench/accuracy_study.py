@@ -21,6 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import cycle, islice, product
 from pathlib import Path
 from statistics import mean, stdev
+from typing import Any
 
 import workspace
 
@@ -46,7 +47,9 @@ def mixtures(steps_each):
 
 def one_source_at_a_time(steps_each, phases):
     sources = islice(cycle(workspace.SOURCES), phases)
-    listed = (f"{{from_step={1 + at * steps_each},weights={{{source}=1}}}}" for at, source in enumerate(sources))
+    listed = (
+        f"{{from_step={1 + at * steps_each},weights={{{source}=1}}}}" for at, source in enumerate(sources)
+    )
     return f"data.mixture=[{','.join(listed)}]"
 
 
@@ -83,7 +86,7 @@ VOCABULARIES = {"six-long-sequences-reef": ("reference-32k", 32_768)}
 VOCABULARIES |= dict.fromkeys(["top-1", "top-1-fast", "top-1-large-batch"], ("reference-bytes", 256))
 
 
-def rule_settings(rule):
+def rule_settings(rule: str) -> list[str]:
     """`steer`, `aux=WEIGHT` or `none`, the last two with no capacity, or `sigmoid`, which is `steer` with sigmoid gates.
     Any KEY=VALUE of the job file may follow, after a comma. Any other name is a label for `steer` in another --program."""
     name, *settings = rule.split(",")
@@ -94,16 +97,29 @@ def rule_settings(rule):
     return own + ([f"balance.aux.weight={weight}"] if controller == "aux" else []) + settings
 
 
-def train(options, data, job, rule, seed):
-    settings = [*JOBS[job].split(), *rule_settings(rule), f"seed={seed}", f'data.path="{data}"']
-    with tempfile.TemporaryDirectory(dir=options.scratch) as folder:
-        command = [options.program, "run", workspace.BENCH / "tide.toml", "--json", "--dir", folder]
-        command += ["--hosts", "1", "--threads", str(options.threads)]
+def run(
+    program: Path,
+    settings: list[str],
+    scratch: Path | None,
+    threads: int = 1,
+    switches: dict[str, str] | None = None,
+) -> list[Any]:
+    """The records of tide.toml's steps on one host. `switches` are added to the environment."""
+    with tempfile.TemporaryDirectory(dir=scratch) as folder:
+        command = [program, "run", workspace.BENCH / "tide.toml", "--json", "--dir", folder]
+        command += ["--hosts", "1", "--threads", str(threads)]
         command += [word for setting in settings for word in ("--set", setting)]
-        done = subprocess.run(command, capture_output=True, text=True, check=False)
+        done = subprocess.run(
+            command, capture_output=True, text=True, check=False, env=os.environ | (switches or {})
+        )
     if done.returncode != 0:
         raise RuntimeError(done.stderr[-2000:])
-    steps = [json.loads(line) for line in done.stdout.splitlines()]
+    return [json.loads(line) for line in done.stdout.splitlines()]
+
+
+def train(options, data, job, rule, seed):
+    settings = [*JOBS[job].split(), *rule_settings(rule), f"seed={seed}", f'data.path="{data}"']
+    steps = run(options.program, settings, options.scratch, options.threads)
     layers = [layer for step in steps for layer in step["layers"]]
     share = mean(layers[0]["demand"])
     assignments = sum(sum(layer["demand"]) for layer in layers)
@@ -135,12 +151,16 @@ def read(records):
 
 def table(runs):
     """Each rule's loss is compared with steer's on the seeds that both have."""
-    print("| Job | Rule | Seeds | Held-out | Over capacity, % | Dropped, % | Rerouted, % | Hottest | Steer above it, % | Worst source |")
+    print(
+        "| Job | Rule | Seeds | Held-out | Over capacity, % | Dropped, % | Rerouted, % | Hottest | Steer above it, % | Worst source |"
+    )
     print("|---" * 10 + "|")
     for (job, rule), seeds in sorted(runs.items()):
         loss = mean(record["heldout_loss"] for record in seeds.values())
         keys = ("over_capacity", "dropped", "rerouted")
-        shares = " | ".join(f"{100 * mean(record.get(key, 0) for record in seeds.values()):.4f}" for key in keys)
+        shares = " | ".join(
+            f"{100 * mean(record.get(key, 0) for record in seeds.values()):.4f}" for key in keys
+        )
         hottest = max(record["hottest_expert"] for record in seeds.values())
         pairs = [(ours, seeds[seed]) for seed, ours in runs.get((job, "steer"), {}).items() if seed in seeds]
         compared = comparison(pairs) if pairs and rule != "steer" else " | "
@@ -179,7 +199,9 @@ def plot(runs, file):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     add = parser.add_argument
     add("--jobs", nargs="+", choices=JOBS, default=[])
     add("--rules", nargs="+", default=["steer"], help=rule_settings.__doc__)
@@ -188,7 +210,11 @@ def main():
     add("--threads", type=int, default=1, help="of each run")
     add("--program", type=Path, help="a trimtab that is already built")
     add("--commit", default=workspace.commit(), help="what it was built from, for the records")
-    add("--data", type=Path, help="a folder that holds the prepared sets `reference`, `reference-bytes` and `reference-32k`")
+    add(
+        "--data",
+        type=Path,
+        help="a folder that holds the prepared sets `reference`, `reference-bytes` and `reference-32k`",
+    )
     add("--scratch", type=Path, help="where runs save their steps")
     add("--records", type=Path, default=RECORDS)
     add("--plot", type=Path, help=plot.__doc__)
@@ -198,10 +224,14 @@ def main():
         for job, rule, seed in product(options.jobs, options.rules, options.seeds):
             options.program = options.program or workspace.trimtab()
             name, vocab = VOCABULARIES.get(job, ("reference", workspace.VOCAB))
-            data = options.data / name if options.data else workspace.reference_data(options.program, name, vocab)
+            data = (
+                options.data / name
+                if options.data
+                else workspace.reference_data(options.program, name, vocab)
+            )
             started.append(pool.submit(train, options, data.resolve(), job, rule, seed))
-    for run in started:
-        run.result()
+    for each in started:
+        each.result()
     runs = read(options.records)
     table(runs)
     if options.plot:

@@ -76,10 +76,16 @@ def test_a_steered_job_has_the_digests_of_one_host_and_its_log_replays(cluster, 
     )
 
 
-@pytest.mark.parametrize("family", FAMILIES)
-def test_a_new_model_routes_evenly_in_transformers_and_has_the_reported_loss(cluster, keys, tmp_path, family):
+@pytest.mark.parametrize(
+    ("family", "steer"),
+    [*((it, {}) for it in FAMILIES), ("mixtral", {"logits": True, "slack": 0.15})],
+    ids=str,
+)
+def test_a_new_model_routes_evenly_in_transformers_and_has_the_reported_loss(
+    cluster, keys, tmp_path, family, steer
+):
     keys |= {"steps": 80, "save.every": 80, "model": {"family": family, "experts": 8, "expert_width": 32}}
-    job = cluster.submit(keys).wait(timeout=600)
+    job = cluster.submit(keys | {f"balance.steer.{key}": it for key, it in steer.items()}).wait(timeout=600)
     job.export(tmp_path)
     assert loss_in_transformers(random_models.load(tmp_path), keys) == pytest.approx(
         job.steps().heldout_loss[80], rel=5e-4

@@ -72,6 +72,29 @@ def test_many_ranks_reroute_little_more_than_overflows(controller, factor):
     assert (router.load - math.ceil(factor * 256)).clamp(min=0).sum() <= 0.8 * over
 
 
+def test_a_bias_on_the_logits_chooses_and_reroutes_as_a_plain_one_does_on_logarithms():
+    # The logarithms of powers of two are exact.
+    powers = torch.randint(-12, 0, (1, 256, EXPERTS), generator=torch.Generator().manual_seed(0)).float()
+    routers = [
+        Router(EXPERTS, TOP_K, slices=1, balance={"steer": {"logits": it, "dither": 0}})
+        for it in (True, False)
+    ]
+    for is_training in (False, True):
+        for router in routers:
+            router.train(is_training).bias.copy_(torch.linspace(-0.05, 0.05, EXPERTS))
+        assert torch.equal(routers[0](powers.exp2()), routers[1](powers * math.log(2) / 32))
+    assert routers[0].rerouted > 0
+    with pytest.raises(ValueError, match="must not be negative"):
+        routers[0](powers)
+
+
+def test_slack_leaves_a_step_less_even_and_within_capacity():
+    level, lazy = (Router(EXPERTS, TOP_K, balance={"steer": {"slack": it}}) for it in (0, 0.15))
+    for router in (level, lazy):
+        router(scores(0, 16, 512))
+    assert lazy.demand.double().std() > 2 * level.demand.double().std() and share_over(lazy) < 0.001
+
+
 def test_nothing_is_rerouted_while_no_expert_is_full():
     router = Router(EXPERTS, TOP_K)
     router(scores(0))

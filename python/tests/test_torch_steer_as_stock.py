@@ -181,6 +181,11 @@ def test_a_router_subclass_keeps_its_own_k_and_its_own_scores():
     assert routers(train(model, [0]))[0].steering.demand.sum() == 8 * 32
 
 
+def test_a_bias_on_the_logits_is_refused_since_a_saved_model_would_route_otherwise():
+    with pytest.raises(ValueError, match="route otherwise"):
+        steered(qwen(), balance={"steer": {"logits": True}})
+
+
 def test_a_router_that_takes_no_top_k_is_refused():
     def forward(self, rows):
         logits = torch.nn.functional.linear(rows, self.weight)

@@ -11,6 +11,8 @@ const ROUNDS_MAX: usize = 1024;
 /// By default, rounds times sequences reach this. `journal/decisions/balance/controller.md` has the measurements.
 const ROUNDS_TIMES_SEQUENCES: usize = 288;
 const DEFAULT_ROUNDS_MAX: usize = 48;
+/// A host whose experts all use the slack then stays within 1.3 times the mean load.
+const SLACK_MAX: f64 = 0.2;
 const LATE_GROUP_TOKENS_MAX: usize = 32_768;
 const LATE_GROUPS_MIN: usize = 8;
 
@@ -105,6 +107,22 @@ pub enum CountLag {
 pub struct SteerConfig {
     /// Scales the noise that shares out equal scores; 0 turns it off.
     pub dither: f64,
+    /// Whether the bias is added to the logarithms of the scores.
+    // In a trial, it lowered held-out loss by 0.7% with top-2 of 512 experts after 300 steps, and by nothing with 128.
+    // It is off because no long run shows a gain, and because only routers that absorb the bias can export it, which
+    // then reroute more. Try it with hundreds of experts. See journal/decisions/balance/lower-loss.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub logits: bool,
+    /// How far above its share an expert may be left to end a step, in shares. With 0, each step is steered to end level.
+    // In a trial, 0.2 lowered held-out loss by 0.4% with top-2 of 512 experts after 300 steps. It is off because no long
+    // run shows a gain, and because uneven experts make fewer steps calm and more work spill. Try 0.15 if an expert gets
+    // under a few hundred assignments a step. See journal/decisions/balance/lower-loss.md.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub slack: f64,
+}
+
+fn is_zero(value: &f64) -> bool {
+    *value == 0.0
 }
 
 /// Gains of the `pid` controller, on the error `1 - load / share`.
@@ -185,8 +203,18 @@ impl BalanceConfig {
         if self.group_tokens == Some(0) {
             return refuse("group_tokens", "must be at least 1; leave it out for the default".into());
         }
+        if self.steer.slack > 0.0 && 1.0 + self.steer.slack >= self.capacity_factor {
+            let remedy =
+                "would steer experts beyond their capacity; keep it below balance.capacity_factor - 1";
+            return refuse("steer.slack", remedy.into());
+        }
+        if self.steer.slack > 0.0 && self.count_lag.longest() > 0 {
+            let remedy = "trusts the bias that a step begins with, so experts could swing under balance.count_lag; leave one out";
+            return refuse("steer.slack", remedy.into());
+        }
         let gains = [
             ("steer.dither", self.steer.dither, 100.0),
+            ("steer.slack", self.steer.slack, SLACK_MAX),
             ("pid.kp", self.pid.kp, 1.0),
             ("pid.ki", self.pid.ki, 1.0),
             ("sign.rate", self.sign.rate, 1.0),
@@ -220,11 +248,21 @@ impl BalanceConfig {
         self.controller == ControllerKind::Steer
     }
 
-    /// Whether it is, with prompt counts and with the default rounds, groups and dither.
+    /// Whether it is, with prompt counts and with the default rounds, groups, dither and slack.
     pub fn steers_unhindered(&self) -> bool {
-        let has_defaults =
-            self.slices.is_none() && self.group_tokens.is_none() && self.steer == SteerConfig::default();
+        let steer = SteerConfig { logits: self.steer.logits, ..SteerConfig::default() };
+        let has_defaults = self.slices.is_none() && self.group_tokens.is_none() && self.steer == steer;
         self.steers() && has_defaults && self.count_lag.longest() == 0
+    }
+
+    /// Whether the bias is added to the logarithms of the scores. See [`on_scale_of_bias`](crate::on_scale_of_bias).
+    pub fn is_on_logits(&self) -> bool {
+        self.steers() && self.steer.logits
+    }
+
+    /// What a bias of 1 is then worth.
+    pub fn logits_per_bias(&self) -> Option<f32> {
+        self.is_on_logits().then_some(crate::LOGITS_PER_BIAS)
     }
 
     /// Whether bursts may raise the dither within a step.
@@ -283,7 +321,7 @@ impl Default for BalanceConfig {
 
 impl Default for SteerConfig {
     fn default() -> Self {
-        Self { dither: 1.0 }
+        Self { dither: 1.0, logits: false, slack: 0.0 }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The controllers in a closed loop, on made-up scores.
 
-use trimtab_balance::{BalanceConfig, Controller, GroupLimit, Shape, capacity};
+use trimtab_balance::{BalanceConfig, Controller, GroupLimit, LOGITS_PER_BIAS, Shape, capacity};
 use trimtab_numerics::Random;
 
 const ROUNDS: usize = 16;
@@ -152,8 +152,10 @@ fn a_layer_that_overflows_gets_more_dither_and_keeps_it_when_restored() {
 /// the single token makes experts swing.
 #[test]
 fn bursts_do_not_make_experts_swing_and_a_restored_layer_still_watches_for_them() {
-    for (lag, tokens, spread) in [(1, 3, 0.1), (2, 3, 0.1), (1, 1, 0.5), (2, 1, 0.5)] {
-        let config = &format!("count_lag = {lag}");
+    let cases = [(1, 3, 0.1), (2, 3, 0.1), (1, 1, 0.5), (2, 1, 0.5)];
+    let rules = ["", "steer.logits = true"];
+    for (rule, (lag, tokens, spread)) in rules.into_iter().flat_map(|rule| cases.map(|case| (rule, case))) {
+        let config = &format!("count_lag = {lag}\n{rule}");
         let few_tokens = |step, token, expert| 0.5 + spread * draw(1, tokens * step + token % tokens, expert);
         let [mut steady, mut restored] = [(); 2].map(|()| Layer::new(config, 256, 1, 8192));
         let mut demands = Vec::new();
@@ -244,4 +246,38 @@ fn steer_balances_experts_that_are_chosen_by_groups() {
             Layer::new("", experts, top_k, 8192).within_groups(groups, top_groups).dropped(2, moving);
         assert!(dropped < 0.001, "{dropped} of top-{top_k} of {experts} in {top_groups} of {groups} groups");
     }
+}
+
+/// Probabilities that span ten orders of magnitude.
+fn sharp(step: u64, token: u64, expert: u64) -> f64 {
+    (100.0 * (moving(step, token, expert) - 0.62)).exp()
+}
+
+#[test]
+fn a_bias_on_the_logits_balances_and_is_blind_to_a_factor_on_a_tokens_scores() {
+    let [mut plain, mut scaled] = [(); 2].map(|()| Layer::new("steer.logits = true", 64, 2, 4096));
+    assert!(plain.dropped(4, sharp) < 0.002);
+    scaled.dropped(4, |step, token, expert| sharp(step, token, expert) / f64::from(1 << (token % 20)));
+    let biases = plain.controller.bias().iter().zip(scaled.controller.bias());
+    assert!(biases.into_iter().all(|(plain, scaled)| (plain - scaled).abs() < 0.01));
+    // An expert's lasting advantage is 10 times its draw, in logits.
+    for (expert, bias) in (0..).zip(plain.controller.bias()) {
+        assert!((f64::from(bias * LOGITS_PER_BIAS) + 10.0 * draw(0, 0, expert)).abs() < 2.0, "{expert}");
+    }
+}
+
+#[test]
+fn a_lazy_bias_uses_its_slack_and_no_more_and_leaves_no_expert_cold() {
+    let shares = |config: &str| {
+        let mut layer = Layer::new(config, 64, 2, 8192);
+        layer.dropped(5, moving);
+        Vec::from_iter((0..20).flat_map(|_| layer.route(moving)).map(|demand| demand as f64 / 256.0))
+    };
+    let spread = |shares: &[f64]| shares.iter().map(|it| (it - 1.0).abs()).sum::<f64>();
+    let (level, lazy) = (shares(""), shares("steer.slack = 0.1"));
+    assert!(spread(&lazy) > 2.0 * spread(&level));
+    // Nothing can correct what chance does to the last round.
+    let chance = level.iter().map(|it| (it - 1.0).abs()).fold(0.0, f64::max) + 0.01;
+    assert!(lazy.iter().all(|it| (0.3 - chance..1.1 + chance).contains(it)), "{lazy:?}");
+    assert!((0..64).all(|expert| lazy[expert..].iter().step_by(64).sum::<f64>() > 0.75 * 20.0));
 }

@@ -83,6 +83,7 @@ fn main() {
         optimizer: &OptimizerConfig { kind, ..Default::default() },
         steps: 9,
         seed: 1,
+        logits_per_bias: None,
     };
     let (engine, mut timer) = (NativeEngine::new(job), Timer::default());
     let held =

@@ -114,6 +114,7 @@ pub(crate) fn job<'a>(
         optimizer,
         steps: 10,
         seed: 1,
+        logits_per_bias: None,
     }
 }
 

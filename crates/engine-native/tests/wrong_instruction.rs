@@ -169,6 +169,7 @@ fn job<'a>(model: &'a ModelConfig, precision: Precision, optimizer: &'a Optimize
         optimizer,
         steps: 1,
         seed: 1,
+        logits_per_bias: None,
     }
 }
 

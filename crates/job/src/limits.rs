@@ -97,6 +97,16 @@ impl JobSpec {
         Ok(())
     }
 
+    /// No class of transformers has a bias on its logits, so only routers that absorb the bias export to the job's loss.
+    fn check_bias_on_logits(&self) -> Result<(), JobError> {
+        if !self.balance.is_on_logits() || self.model.code.is_none() && self.model.absorbs_bias() {
+            return Ok(());
+        }
+        let problem = "needs a built-in model whose routers absorb the bias, or an export would route otherwise than \
+                       the job: leave it out, or set model.family to mixtral, qwen3_moe, olmoe or granitemoe";
+        Err(JobError::key("balance.steer.logits", problem))
+    }
+
     /// Checks every key, and the keys against each other. Call it after changing a field.
     pub fn validate(&self) -> Result<(), JobError> {
         self.model.validate()?;
@@ -105,6 +115,7 @@ impl JobSpec {
         self.check_tuning_keys()?;
         self.check_bytes()?;
         self.balance.validate()?;
+        self.check_bias_on_logits()?;
         self.data.validate()?;
         check_name("name", &self.name)?;
         self.check_sweep()?;

@@ -31,6 +31,7 @@ impl Job {
             forward_factors: spec.numerics.forward_factors.unwrap_or_default(),
             shortcuts: spec.shortcuts(),
             head_samples,
+            logits_per_bias: spec.balance.logits_per_bias(),
             optimizer,
             steps: spec.steps,
             seed: spec.seed,

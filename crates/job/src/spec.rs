@@ -144,6 +144,8 @@ impl JobSpec {
     pub fn protocol_needed(&self) -> Option<u32> {
         let has_keys_of_protocol_16 = self.data.doubt.is_some()
             || self.parallelism.whole_layers.is_some()
+            || self.balance.steer.logits
+            || self.balance.steer.slack > 0.0
             || self.lora.as_ref().is_some_and(|lora| !lora.modules_to_save.is_empty())
             || self.init.as_ref().is_some_and(|init| init.adapter.is_some())
             || self.base.as_ref().is_some_and(BaseModel::has_side_files)

@@ -222,6 +222,15 @@ fn the_fingerprint_covers_what_changes_the_result_and_nothing_else() {
 }
 
 #[test]
+fn a_job_names_the_later_keys_of_steer_only_if_it_uses_them() {
+    let plain = job(&["model.family=mixtral"]);
+    assert!(!["logits", "slack"].iter().any(|key| plain.spec.to_toml().contains(&format!("\n{key} ="))));
+    for key in ["balance.steer.logits=true", "balance.steer.slack=0.1"] {
+        assert_eq!(job(&["model.family=mixtral", key]).spec.protocol_needed(), Some(16), "{key}");
+    }
+}
+
+#[test]
 fn errors_name_the_key_and_the_remedy() {
     for (text, set, complaint) in [
         ("", "seed=1", "`data.path` is required"),
@@ -231,6 +240,9 @@ fn errors_name_the_key_and_the_remedy() {
         (LEAST, "model.top_k=33", "`model.top_k` is 33, above model.experts (32)"),
         (LEAST, "model.layers=-1", "`model.layers` cannot be used"),
         (LEAST, "balance.controller=best", "expected one of `steer`"),
+        (LEAST, "balance.steer.logits=true", "or set model.family to mixtral"),
+        (LEAST, "balance={capacity_factor=1.1, steer.slack=0.15}", "beyond their capacity"),
+        (LEAST, "balance={count_lag=2, steer.slack=0.15}", "experts could swing"),
         (LEAST, "tokens_per_step=1000", "such as 896"),
         (LEAST, "save.copies=1", "`save.copies` is 1: set it from 2"),
         (LEAST, "numerics.head_samples=3", "`numerics.head_samples` is 3: set it from 16"),

@@ -2,8 +2,8 @@
 //!
 //! Nearly every token's input has the same component along the batch's mean, so a router's weights in that direction act
 //! as a bias on its logits. Each update adds a share of `bias / p` to them, where `p` is the mean score of a token's
-//! weakest choice, and the controller gives up the same share. `journal/decisions/models/absorbing-the-bias.md` has the
-//! measurements.
+//! weakest choice, and the controller gives up the same share. A bias on the logits needs no such `p`.
+//! `journal/decisions/models/absorbing-the-bias.md` has the measurements.
 //!
 //! Invariant: all that an update needs is added up as a part of the gradient. So it is the same on any hosts, and the
 //! gradient log replays it.
@@ -23,8 +23,21 @@ pub fn offset_sums(bias_e: &[f32], scores_tk: &[f32], top_k: usize) -> Vec<f32> 
     let by_token = scores_tk.chunks_exact(top_k);
     let tokens = by_token.len() as f32;
     let weakest = by_token.map(|scores| scores.iter().copied().fold(1.0, f32::min)).sum::<f32>() / tokens;
-    let offset = |bias: &f32| (bias / weakest.max(f32::MIN_POSITIVE)).clamp(-OFFSET_MAX, OFFSET_MAX);
+    sums_of_offsets(bias_e, weakest.max(f32::MIN_POSITIVE), tokens)
+}
+
+/// The same for a bias of which `bias_per_logit` is worth one logit.
+pub fn sums_of_offsets(bias_e: &[f32], bias_per_logit: f32, tokens: f32) -> Vec<f32> {
+    let offset = |bias: &f32| (bias / bias_per_logit).clamp(-OFFSET_MAX, OFFSET_MAX);
     bias_e.iter().map(offset).chain([1.0]).map(|value| value * tokens * INPUT_SCALE).collect()
+}
+
+/// The part of an expert's `bias` that an update takes over, and that the controller therefore gives up.
+///
+/// A bias on the logits can be many times the greatest offset. To give up a share of all of it would start each step far off.
+pub fn absorbed(bias: f32, logits_per_bias: Option<f32>) -> f32 {
+    let most = logits_per_bias.map_or(f32::INFINITY, |logits| OFFSET_MAX / logits);
+    bias.clamp(-most, most) * ABSORBED_BIAS_SHARE
 }
 
 /// A step's offset of each expert's logit, and what raises a logit by 1 when it is added to that expert's weights.
@@ -39,4 +52,19 @@ pub fn offsets_and_direction(sums: &[f32], experts: usize) -> Option<(Vec<f32>, 
     let squared_mean = mean_d().map(|mean| mean * mean).sum::<f64>().max(SQUARED_MEAN_MIN);
     let offsets_e = offsets_e.iter().map(|&sum| ABSORBED_BIAS_SHARE * (f64::from(sum) / unit) as f32);
     Some((offsets_e.collect(), mean_d().map(|mean| (mean / squared_mean) as f32).collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_controller_gives_up_as_many_logits_as_the_router_takes_over() {
+        let bias_e = [-0.6, -0.01, 0.0, 0.03, 0.2];
+        let sums = [sums_of_offsets(&bias_e, 1.0 / 32.0, 100.0), vec![1.0]].concat();
+        let (offsets_e, _) = offsets_and_direction(&sums, bias_e.len()).unwrap();
+        for (bias, offset) in bias_e.into_iter().zip(offsets_e) {
+            assert!((32.0 * absorbed(bias, Some(32.0)) - offset).abs() < 1e-6, "{bias}");
+        }
+    }
 }

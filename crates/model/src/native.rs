@@ -60,6 +60,8 @@ pub struct NativeJob<'a> {
     pub logit_factors: IntegerFactors,
     /// What its rules allow beyond those keys.
     pub shortcuts: Shortcuts,
+    /// What the controller's bias is worth, if that is added to the logits and not to the scores.
+    pub logits_per_bias: Option<f32>,
     /// The optimizer's settings.
     pub optimizer: &'a OptimizerConfig,
     /// The length of the learning rate's schedule.

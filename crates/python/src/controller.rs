@@ -171,6 +171,9 @@ impl Controller {
         let (mut round_stats, mut demands) =
             (vec![0; self.controller.round_words()], vec![0; ranks * experts]);
         let (scores, steering, step_stats) = (scores.as_slice()?, &self.steering, &mut self.step_stats);
+        if self.config.is_on_logits() && scores.iter().any(|&score| score < 0.0) {
+            return Err(value_error("with steer.logits the scores must not be negative; pass probabilities"));
+        }
         py.detach(|| steering.choose(scores, first_token, &mut chosen, &mut round_stats, step_stats));
         for expert in chosen.iter().map(|&expert| expert as usize) {
             counts[expert] += 1;
@@ -200,9 +203,9 @@ impl Controller {
                 self.capacity.saturating_sub((self.counts[experts + expert] + of_lower_ranks) as u64)
             };
             let (mut room, limit) = (Vec::from_iter((0..experts).map(room)), self.shape.group_limit);
+            let ranked = self.steering.on_scale_of_bias(scores.as_slice()?);
             self.unshared_counts[2 * experts] =
-                reroute_within_limit(scores.as_slice()?, self.steering.bias(), limit, &mut chosen, &mut room)
-                    as i64;
+                reroute_within_limit(&ranked, self.steering.bias(), limit, &mut chosen, &mut room) as i64;
         }
         chosen.iter().for_each(|&expert| self.unshared_counts[experts + expert as usize] += 1);
         self.steering.correct_bias(round_stats);

@@ -13,6 +13,7 @@ use pyo3::prelude::*;
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<batches::Batches>()?;
     module.add_function(wrap_pyfunction!(controller::round_edges, module)?)?;
+    module.add("LOGITS_PER_BIAS", trimtab_balance::LOGITS_PER_BIAS)?;
     module.add_class::<controller::Controller>()
 }
 

@@ -14,4 +14,5 @@
 | [router-projection](router-projection.md) | Each update projects the mean input out of the router, and top-1 gates are scaled. |
 | [router-for-other-trainers](router-for-other-trainers.md) | Other trainers get a `Router` that takes scores and returns indices. |
 | [steering-in-pytorch](steering-in-pytorch.md) | **Gone.** The first `steer(model)`, a hook for each family of models. |
+| [lower-loss](lower-loss.md) | The bias on logits and the lazy bias are options. Experts that learn together and a whitened router are still on trial. |
 | [measurements](measurements.md) | Drops, loss, swings and hosts' loads, by commit. |

@@ -22,7 +22,7 @@ import torch
 from torch import Tensor, nn
 from torch.utils._python_dispatch import _disable_current_modes
 
-from .. import _job_file
+from .. import _job_file, _native
 from ._groups import within_groups
 from ._ranks import Group, Ranks
 from ._replay import RecentRoutes, is_recomputing
@@ -63,6 +63,8 @@ class Router(nn.Module):
     bias: Tensor | None
     step_count: Tensor
     controller: Tensor
+    # For a router that an earlier release has pickled.
+    _is_on_logits = False
 
     def __init__(
         self,
@@ -111,6 +113,8 @@ class Router(nn.Module):
             balance_ranks=Ranks(()),
         )
         self.set_groups(group, balance_group)
+        is_steered = parsed.get("controller", "steer") == "steer"
+        self._is_on_logits = is_steered and parsed.get("steer", {}).get("logits", False)
         self._kernel_keys = _keys_of_kernels(parsed)
         state_bytes = HEADER_BYTES + self._settings.controller().state_bytes_max()
         self.register_buffer("bias", torch.empty(experts, dtype=torch.float32) if bias else None)
@@ -215,6 +219,10 @@ class Router(nn.Module):
         self, scores_BSE: Tensor, real_BS: Tensor | None, positions: Tensor | None, bias_E: Tensor
     ) -> Tensor:
         if not self.training:
+            if self._is_on_logits:
+                scores_BSE = (
+                    scores_BSE.clamp(min=torch.finfo(torch.float32).tiny).log() / _native.LOGITS_PER_BIAS
+                )
             return (
                 (within_groups(scores_BSE, bias_E, self._settings.groups) + bias_E).topk(self.top_k).indices
             )

@@ -82,6 +82,11 @@ def steer(
         )
         for layer, stock in enumerate(found)
     ]
+    if routers[0]._is_on_logits:
+        raise ValueError(
+            "steer.logits is for a model that calls a Router itself: a saved model of transformers would add the "
+            "bias to its scores, and route otherwise"
+        )
     for stock in found:
         _make_own_bias_a_buffer(stock)
         if stock.bias:

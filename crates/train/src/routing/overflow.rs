@@ -6,10 +6,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trimtab_balance::{GroupLimit, LayerAssignments, LogRecord, RerouteRecord, reroute};
+use trimtab_balance::{GroupLimit, LayerAssignments, LogRecord, RerouteRecord, on_scale_of_bias, reroute};
 use trimtab_job::BatchLayout;
 use trimtab_model::{Pass, Weights, chosen_scores};
-use trimtab_numerics::twice;
+use trimtab_numerics::{Path, twice};
 
 use super::tokens_of_round;
 use crate::batch::TokenChunk;
@@ -30,6 +30,7 @@ pub(super) struct RoundRoom {
 pub(super) struct Rerouter {
     pub layout: BatchLayout,
     pub limit: Option<GroupLimit>,
+    pub is_on_logits: bool,
     pub stages: Vec<Arc<dyn Weights>>,
     /// By round: each of the holder's balance groups, ascending, with its bias.
     pub biases: Vec<Vec<(usize, Vec<f32>)>>,
@@ -72,16 +73,17 @@ impl Rerouter {
                             0
                         });
                         let scores_e = &scores_te[row * bias_e.len()..][..bias_e.len()];
+                        let ranked_e = || on_scale_of_bias(Path::chosen(), self.is_on_logits, scores_e);
                         let experts_k = &mut chunk.experts_tk[choices(token)];
                         if *is_sample.get_or_insert_with(|| self.sampling.picks_calculation(Kind::Rerouting))
                         {
-                            let (scores_e, chosen_k) = (scores_e.to_vec(), experts_k.to_vec());
+                            let (scores_e, chosen_k) = (ranked_e().to_vec(), experts_k.to_vec());
                             overflowed.push(Overflow { scores_e, chosen_k, room_e: room_e.clone() });
                         }
                         let mut chosen_k;
                         (chosen_k, room_e) = twice(|| {
                             let (mut chosen_k, mut room_e) = (experts_k.to_vec(), room_e.clone());
-                            reroute(scores_e, bias_e, self.limit, &mut chosen_k, &mut room_e);
+                            reroute(&ranked_e(), bias_e, self.limit, &mut chosen_k, &mut room_e);
                             (chosen_k, room_e)
                         });
                         self.sampling.tamper_with(Kind::Rerouting, &mut chosen_k);

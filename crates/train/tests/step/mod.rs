@@ -60,6 +60,16 @@ const LORA: &str = "lora.rank=3";
 
 const REROUTE: &str = "balance.overflow='reroute'";
 
+/// A lazy bias on the logits, with so little room that some assignments are rerouted.
+const LAZY: [&str; 6] = [
+    "model.family='mixtral'",
+    "model.shared_experts=0",
+    "balance.steer.logits=true",
+    "balance.steer.slack=0.015",
+    "balance.capacity_factor=1.02",
+    REROUTE,
+];
+
 struct Fixture {
     job: Arc<Job>,
     /// The job that the groups are chosen for.

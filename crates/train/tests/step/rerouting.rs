@@ -92,3 +92,20 @@ async fn a_step_that_fills_no_expert_is_the_same_as_if_it_could_drop() {
     }
     assert_eq!(cluster.finish().await, dropping.digests(3).await);
 }
+
+#[tokio::test]
+async fn a_lazy_bias_on_the_logits_is_the_same_on_any_hosts_and_passes_every_check() {
+    for overrides in [&[][..], &PARTITIONS, &["balance.group_tokens=400"]] {
+        let fixture = Fixture::new(&[&LAZY, overrides].concat());
+        let (oracle, mut saved, mut rerouted) = (fixture.digests(1).await, None, 0.0);
+        for (hosts, expected) in [8, 3, 1, 5].into_iter().zip(&oracle) {
+            let mut cluster = fixture.start(hosts, 0, saved.as_ref()).await;
+            cluster.check(Some(2), None);
+            let step = cluster.step().await.unwrap();
+            rerouted += step.record.rerouted_share();
+            assert_eq!(&step.digest(), expected, "{overrides:?} on {hosts} hosts");
+            saved = Some(step);
+        }
+        assert!(rerouted > 0.0, "{overrides:?}");
+    }
+}
