@@ -22,6 +22,10 @@ Where a cut falls between two layers, no work can cross it, and the two sides ar
 These are the times of the host at the upper quartile over that of perfect cuts, as the mean of 20 draws. The slowest takes 4% longer, since a host rather finishes a layer than leave a sliver of it to the next.
 With seven layers the load limit binds: the dense layer and the head are 23% of the line and have no rows, so all other hosts are at 1.29 times the mean. The limit was therefore raised from 1.25 to 1.28, which took 6% off that job's estimate.
 
+**The head needs a margin.** In the first run on 32 machines, with seven layers, it had 1.55 hosts by its multiply-adds. Its two hosts were busy all step long, and the others for about 78%.
+A chunk took it 0.85 s, and 1.05 s with a busy neighbour, where a layer took 2.26 s. It now counts 1.5 times, which by calculation costs the others 2% there and 1% on 128 hosts. That was not timed again, and the table above is without it.
+On 16 hosts that margin took the first layer's fourth host, which by calculation makes the step a third longer. So it is 1.15 wherever the wider one would cost over 5%.
+
 | Not built | Why |
 |---|---|
 | The dense first layer as a stage of its own | Checkpoint chunks are cut by stage, so saved jobs could not have it. Left with the first layer of experts, it only makes that one twice as long, with twice the replicas. |

@@ -27,6 +27,12 @@ pub const WAITING_GRADIENTS: usize = 10;
 /// down, and the layer can pass work on to its neighbours. Where they are very few, each wants only a part of its own.
 const EXTRA_ROOM_HOSTS: f64 = 1.6;
 const EXTRA_ROOM_MAX: f64 = 0.35;
+/// The head takes this much longer than its multiply-adds say. They leave out its exponentials, and it keeps no values.
+const HEAD_COST: f64 = 1.15;
+/// It has too few replicas to make up for a slow one, so it gets the wider of these margins if that adds little to the slowest
+/// host's time. In a small pool, it can take a whole host from the first layer.
+const HEAD_MARGINS: [f64; 2] = [1.5, HEAD_COST];
+const MARGIN_COST_MAX: f64 = 1.05;
 /// What the last layer usually holds of the microbatches in flight. The first holds them all.
 const HELD_AT_THE_END: f64 = 0.2;
 /// The halvings that find the slowest host's time, between that of perfect cuts and this many times as much.
@@ -134,9 +140,25 @@ fn least_room(in_flight: usize, share: f64) -> usize {
 impl Setting<'_> {
     /// The fastest line on which no host has more than `load_max` times the mean rows, if the hosts have the memory for one.
     pub fn line(self, speeds: &[f64], kept: &KeptShares, load_max: f64) -> Option<Line> {
+        let time = |line: &Line| {
+            let (mut work, head) = (line.pipeline.work(self.model), self.model.moe_layers());
+            for part in line.pipeline.parts(head) {
+                work[part.positions.start] += part.tokens * costs_of(self.model, head)[0] * (HEAD_COST - 1.0);
+            }
+            work.iter().zip(speeds).map(|(work, speed)| work / speed).fold(0.0, f64::max)
+        };
+        match HEAD_MARGINS.map(|margin| self.line_with(speeds, kept, load_max, margin)) {
+            [Some(wide), Some(tight)] if time(&wide) > MARGIN_COST_MAX * time(&tight) => Some(tight),
+            [wide, tight] => wide.or(tight),
+        }
+    }
+
+    fn line_with(self, speeds: &[f64], kept: &KeptShares, load_max: f64, head_margin: f64) -> Option<Line> {
         let layers = self.model.stages.len();
         let rows = Vec::from_iter((0..layers).map(|layer| kept.of_layer(layer)));
-        let costs = Vec::from_iter((0..layers).map(|layer| costs_of(self.model, layer).iter().sum::<f64>()));
+        let mut costs =
+            Vec::from_iter((0..layers).map(|layer| costs_of(self.model, layer).iter().sum::<f64>()));
+        costs[layers - 1] *= head_margin;
         let rows_max = load_max * rows.iter().sum::<f64>() / speeds.len() as f64;
         let cuts = [SLIVER, 0.0].into_iter().find_map(|sliver| {
             let sliver_time = sliver * costs.iter().sum::<f64>() / speeds.iter().sum::<f64>();
