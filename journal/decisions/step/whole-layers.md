@@ -132,8 +132,17 @@ ocean has too few microbatches, and GLM-4.5-Air's layer fits no host. reef's est
 **Whole layers have no deliveries,** so a lost host costs the step under way. On 128 spot hosts the planner therefore still takes wide stages. That ends when a pass can outlive a host.
 For that, a layer's replicas are a list with shares, which dealing may skip.
 
+## The gain
+
+The study's model gave this placement alone 46.4 tokens/s a machine, and 49.1 with kept values, against 40.1. That is 1.16 and 1.22 times. **It was not timed by itself,** since the step that runs on it came with dealing and postponed gradients.
+
+One run on 32 machines had seven layers of abyss, with those two and the cheaper arithmetic, but without the head's margin. Its steps took 256 and 218 s, where `79db17ff` took 401 and 280 s.
+That is 1.57 times in the first step and 1.28 in the second. Arithmetic alone fell from 198 to 148 s, so the run does not show what the placement gains. The fullest machine used 24.8 GiB.
+The turn of a step took about 40 s there, of which the gradients had 25 and the weights 14. The event model assumes 12 s.
+
 ## What is left
 
+- The planner counts gate and up values in `f32`, also for jobs that keep them as bytes. Hosts count the real size, so only the estimates are off.
 - With tied embeddings, the first layer's hosts arrange the head's matrix, which they never use, and once more to check that. It takes 2.1 GB, and on 128 hosts they recompute every chunk for lack of it.
 - A host of two layers recomputes every chunk, and arranges one layer's experts for each use. By the planner's costs that makes it about a fifth slower. Its working copies, 3.2 GB, serve only the next difference and the checks.
 - The first step's cuts know no speeds.
