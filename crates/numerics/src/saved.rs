@@ -39,6 +39,11 @@ impl SavedMatrix {
         self.words.grow_to(height * self.row_words);
     }
 
+    /// The memory that it holds, which is that of its largest shape so far.
+    pub fn held_bytes(&self) -> usize {
+        size_of_val(&*self.words)
+    }
+
     /// Replaces the rows from `first` on. `rows` may be narrower than the matrix.
     pub fn write(&mut self, path: Path, first: usize, rows: View) {
         for band in bands(rows) {

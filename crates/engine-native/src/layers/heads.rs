@@ -8,6 +8,7 @@ use trimtab_numerics::{Checksum, Matrix, SavedMatrix, View, ViewMut, tiles};
 use super::linear::TILE_ROWS;
 use super::tile::Tile;
 use crate::model::Model;
+use crate::waiting::add_parts;
 
 /// What each head has for each token.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +42,8 @@ impl Heads {
     }
 
     pub fn add_to(&self, checksum: &mut Checksum) {
-        self.0.iter().flatten().for_each(|part| part.read().add_to(checksum));
+        let parts = self.0.as_flattened();
+        add_parts(parts, |it| it.read().held_bytes(), |it, checksum| it.read().add_to(checksum), checksum);
     }
 
     /// The matrix that holds some positions of one tile, the rows that it has for each head, and the first position's.

@@ -10,10 +10,10 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use trimtab_model::{Addition, Claim, UnitGradient, preemption_point};
-use trimtab_numerics::{Checksum, MACS_PER_VALUE, Matrix, Products, Right, share, tiles, with_room};
+use trimtab_numerics::{Checksum, Matrix, Products, Right, share, tiles, with_room};
 
 use super::linear::Place;
-use crate::waiting::{Checksummed, Waiting};
+use crate::waiting::{Checksummed, Waiting, add_parts};
 
 /// The rows and columns of a matrix's gradient that are computed, and added to the sums while they are in the cache.
 const BLOCK: [usize; 2] = [128, 512];
@@ -57,10 +57,9 @@ pub(super) fn add_matrix_gradients(
     if let [gradient] = gradients
         && !blocks.is_empty()
     {
-        let bytes =
-            || distinct_factors(&matrices).flat_map(|it| it.iter()).map(|it| it.read().held_bytes()).sum();
+        let bytes = || distinct_factors(&matrices).map(|it| it.read().held_bytes()).sum();
         let runs = blocks.chunks(blocks.len().div_ceil(macs.div_ceil(ADDITION_MACS).max(1)));
-        if gradient.try_postpone(bytes, |claim| additions(products, &matrices, runs, claim)) {
+        if gradient.try_postpone(bytes, |claim| additions(products, matrices.clone(), runs, claim)) {
             return;
         }
     }
@@ -89,41 +88,37 @@ fn add_block(products: Products, matrices: &[MatrixGradient], block: &Block, gra
     });
 }
 
-/// Several matrices share a factor.
-fn distinct_factors(matrices: &[MatrixGradient]) -> impl Iterator<Item = &Factor> {
+/// Each packed matrix once, though several gradients share a factor.
+fn distinct_factors(matrices: &[MatrixGradient]) -> impl Iterator<Item = &RwLock<Right>> {
     let mut seen = BTreeSet::new();
-    matrices.iter().flat_map(|it| &it.factors).filter(move |factor| seen.insert(Arc::as_ptr(factor)))
+    let factors = matrices.iter().flat_map(|it| &it.factors);
+    factors.filter(move |it| seen.insert(Arc::as_ptr(it))).flat_map(|it| it.iter())
 }
 
-impl Checksummed for Factor {
+impl Checksummed for Arc<[MatrixGradient]> {
     fn add_to(&self, checksum: &mut Checksum) {
-        self.iter().for_each(|it| it.read().add_to(checksum));
+        let parts = Vec::from_iter(distinct_factors(self));
+        add_parts(&parts, |it| it.read().held_bytes(), |it, checksum| it.read().add_to(checksum), checksum);
     }
 }
 
 /// One addition for each of the `runs` of blocks. The last to end checks the factors, and frees them.
 fn additions<'a>(
     products: Products,
-    matrices: &Arc<[MatrixGradient]>,
+    matrices: Arc<[MatrixGradient]>,
     runs: impl Iterator<Item = &'a [Block]>,
     claim: Claim,
 ) -> Vec<Addition> {
-    let mut waiting = Vec::from_iter(distinct_factors(matrices).map(|it| (it, None)));
-    let bytes: usize = waiting.iter().flat_map(|it| it.0.iter()).map(|it| it.read().held_bytes()).sum();
-    share(bytes / size_of::<f32>() * MACS_PER_VALUE, &mut waiting, |(factor, waiting)| {
-        *waiting = Some(Waiting::new(Factor::clone(factor)));
-    });
-    let waiting = Vec::from_iter(waiting.into_iter().filter_map(|it| it.1));
-    let shared = Arc::new((matrices.clone(), waiting, claim));
+    let shared = Arc::new((Waiting::new(matrices), claim));
     let addition = |run: &[Block]| {
         let (mut blocks, mut shared) = (Vec::from(run).into_iter(), Some(shared.clone()));
         Box::new(move |gradient: &UnitGradient| {
-            if let Some(((matrices, ..), block)) = shared.as_deref().zip(blocks.next()) {
-                add_block(products, matrices, &block, std::slice::from_ref(gradient));
+            if let Some(((matrices, _), block)) = shared.as_deref().zip(blocks.next()) {
+                add_block(products, matrices.unchecked(), &block, std::slice::from_ref(gradient));
                 return false;
             }
-            if let Some((_, waiting, _claim)) = shared.take().and_then(Arc::into_inner) {
-                waiting.iter().for_each(|factor| _ = factor.checked());
+            if let Some((matrices, _claim)) = shared.take().and_then(Arc::into_inner) {
+                matrices.into_checked();
             }
             true
         }) as Addition

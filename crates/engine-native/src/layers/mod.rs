@@ -36,7 +36,7 @@ use trimtab_numerics::{
 };
 
 use crate::model::Model;
-use crate::waiting::Checksummed;
+use crate::waiting::{Checksummed, add_parts};
 use crate::weights::{ExpertWeights, LayerWeights, Norm};
 
 /// One thread's working memory for the engine's calls.
@@ -94,11 +94,14 @@ impl Checksummed for SavedLayer {
     fn add_to(&self, checksum: &mut Checksum) {
         match self {
             Self::Nothing => {}
-            Self::Input(inputs) => inputs.iter().for_each(|it| checksum.add(it)),
+            Self::Input(inputs) => {
+                add_parts(inputs, |it| size_of_val(&it[..]), |it, sum| sum.add(it), checksum)
+            }
             Self::Activations(Activations { tiles, attention, d_shared_td }) => {
-                tiles.iter().flat_map(|it| [&it.input, &it.middle]).for_each(|it| it.add_to(checksum));
+                let parts = Vec::from_iter(tiles.iter().flat_map(|it| [&it.input, &it.middle]));
+                add_parts(&parts, |it| it.held_bytes(), |it, checksum| it.add_to(checksum), checksum);
                 attention.add_to(checksum);
-                d_shared_td.iter().for_each(|it| checksum.add(it));
+                d_shared_td.iter().for_each(|it| it.add_to(checksum));
             }
         }
     }
