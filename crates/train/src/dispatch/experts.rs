@@ -6,7 +6,6 @@
 //!
 //! Invariant: the counts and checksums are taken from the rows that really went through an expert.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -18,7 +17,7 @@ use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
 use trimtab_model::{Directions, Engine, ExpertUnits, Weights};
 use trimtab_numerics::wire::{RowFormat, unpack};
-use trimtab_numerics::{Random, ViewMut, prefetch, write_twice};
+use trimtab_numerics::{Random, ViewMut, prefetch, share, with_room, write_twice};
 
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
@@ -51,6 +50,8 @@ struct Work {
     layer: usize,
     format: RowFormat,
     chunk_rows: usize,
+    /// 0 for PyTorch, where each further thread would need a copy of the weights.
+    shared_macs_per_row: usize,
     step: u64,
     /// `None` in an evaluation.
     unit_keys: Option<Random>,
@@ -124,6 +125,10 @@ impl Experts {
             layer,
             format: batch.format(),
             chunk_rows: batch.layout.expert_chunk_rows,
+            shared_macs_per_row: match context.job.spec.torch {
+                Some(_) => 0,
+                None => context.model().expert_macs_per_row as usize,
+            },
             step: batch.step,
             unit_keys: batch.is_training.then(|| batch.unit_keys("expert chunk").fork(layer as u64)),
             inbound,
@@ -311,36 +316,26 @@ impl Segment {
     }
 }
 
-thread_local! {
-    /// An expert chunk's inputs, and its outputs or gradients.
-    static BUFFERS: RefCell<[Vec<f32>; 2]> = RefCell::default();
-}
+/// One call's inputs, and its outputs or gradients.
+#[derive(Default)]
+struct Buffers([Vec<f32>; 2]);
 
 impl Work {
     fn forward(&self, segment: &Segment) -> Result<(Bytes, AssignmentSum), TaskError> {
-        let (mut rows, row_bytes) = (self.rows_of(segment), self.format.bytes());
+        let mut rows = self.rows_of(segment);
         if planted(Bug::RepeatedRow) && rows.len() > 1 {
             rows[1] = rows[0];
         }
-        let mut replies = vec![0; rows.len() * row_bytes];
         let inputs = |holder: usize| &self.inbound[holder].inputs;
-        segment.expert.weights.with_weights(Directions::Forward, |weights| {
-            BUFFERS.with_borrow_mut(|[inputs_rd, outputs_rd]| {
-                for ((rows, units), replies) in rows
-                    .chunks(self.call_rows())
-                    .zip(&*self.units(segment, &rows))
-                    .zip(replies.chunks_mut(self.call_rows() * row_bytes))
-                {
-                    self.decode(rows, inputs, inputs_rd)?;
-                    outputs_rd.resize(inputs_rd.len(), 0.0);
-                    self.chunk(segment, weights, units)
-                        .forward(inputs_rd, outputs_rd, || self.gather(rows, inputs))?;
-                    self.encode(rows, outputs_rd, replies);
-                }
-                Ok(())
-            })
-        })?;
-        Ok((replies.into(), sum_processed(segment, &rows)))
+        let call = |chunk: ExpertChunk, rows: &[Row], replies: &mut [u8], buffers: &mut Buffers| {
+            let Buffers([inputs_rd, outputs_rd]) = buffers;
+            self.decode(rows, inputs, inputs_rd)?;
+            outputs_rd.resize(inputs_rd.len(), 0.0);
+            chunk.forward(inputs_rd, outputs_rd, || self.gather(rows, inputs))?;
+            self.encode(rows, outputs_rd, replies);
+            Ok(())
+        };
+        self.each_call(segment, &rows, Directions::Forward, self.format.bytes(), &call)
     }
 
     fn backward(
@@ -353,37 +348,50 @@ impl Work {
         let gate = |row: &Row| {
             f32::from_le_bytes(gradients[row.holder as usize].gates.as_chunks().0[row.assignment as usize])
         };
-        let mut replies = vec![0; rows.len() * row_bytes];
         let inputs = |holder: usize| &self.inbound[holder].inputs;
         let d_outputs = |holder: usize| &gradients[holder].d_outputs;
-        segment.expert.weights.with_weights(Directions::Both, |weights| {
-            BUFFERS.with_borrow_mut(|[inputs_rd, d_rows_rd]| {
-                for ((rows, units), replies) in rows
-                    .chunks(self.call_rows())
-                    .zip(&*self.units(segment, &rows))
-                    .zip(replies.chunks_mut(self.call_rows() * row_bytes))
-                {
-                    self.decode(rows, inputs, inputs_rd)?;
-                    self.decode(rows, d_outputs, d_rows_rd)?;
-                    let mut gates_r = Vec::from_iter(rows.iter().map(gate));
-                    let encoded = || [self.gather(rows, inputs), self.gather(rows, d_outputs)];
-                    self.chunk(segment, weights, units).backward(
-                        inputs_rd,
-                        d_rows_rd,
-                        &mut gates_r,
-                        encoded,
-                        // A lender waits for its gradient.
-                        segment.lender.is_none().then_some(backlog),
-                    )?;
-                    for (reply, d_gate) in replies.chunks_exact_mut(row_bytes).zip(gates_r) {
-                        reply[row_bytes - GATE_BYTES..].copy_from_slice(&d_gate.to_le_bytes());
-                    }
-                    self.encode(rows, d_rows_rd, replies);
-                }
-                Ok(())
-            })
-        })?;
-        Ok((replies.into(), sum_processed(segment, &rows)))
+        // A lender waits for its gradient.
+        let backlog = segment.lender.is_none().then_some(backlog);
+        let call = |chunk: ExpertChunk, rows: &[Row], replies: &mut [u8], buffers: &mut Buffers| {
+            let Buffers([inputs_rd, d_rows_rd]) = buffers;
+            self.decode(rows, inputs, inputs_rd)?;
+            self.decode(rows, d_outputs, d_rows_rd)?;
+            let mut gates_r = Vec::from_iter(rows.iter().map(gate));
+            let encoded = || [self.gather(rows, inputs), self.gather(rows, d_outputs)];
+            chunk.backward(inputs_rd, d_rows_rd, &mut gates_r, encoded, backlog)?;
+            for (reply, d_gate) in replies.chunks_exact_mut(row_bytes).zip(gates_r) {
+                reply[row_bytes - GATE_BYTES..].copy_from_slice(&d_gate.to_le_bytes());
+            }
+            self.encode(rows, d_rows_rd, replies);
+            Ok(())
+        };
+        self.each_call(segment, &rows, Directions::Both, row_bytes, &call)
+    }
+
+    /// Has `call` write the replies to a segment's `rows`, which have `row_bytes` each. Idle threads take whole calls, so
+    /// a host with few experts, or one hot expert, keeps them all busy.
+    fn each_call(
+        &self,
+        segment: &Segment,
+        rows: &[Row],
+        directions: Directions,
+        row_bytes: usize,
+        call: &(impl Fn(ExpertChunk, &[Row], &mut [u8], &mut Buffers) -> Result<(), TaskError> + Sync),
+    ) -> Result<(Bytes, AssignmentSum), TaskError> {
+        let mut replies = vec![0; rows.len() * row_bytes];
+        let mut outcomes = Vec::from_iter(rows.chunks(self.call_rows()).map(|_| Ok(())));
+        let units = self.units(segment, rows);
+        let calls =
+            rows.chunks(self.call_rows()).zip(&*units).zip(replies.chunks_mut(self.call_rows() * row_bytes));
+        let compute = |weights: &dyn Weights| {
+            let macs = rows.len() * self.shared_macs_per_row;
+            share(macs, calls.zip(&mut outcomes), |(((rows, units), replies), outcome)| {
+                *outcome = with_room(|room| call(self.chunk(segment, weights, units), rows, replies, room));
+            });
+            outcomes.into_iter().collect::<Result<(), _>>()
+        };
+        segment.expert.weights.with_weights(directions, compute)?;
+        Ok((replies.into(), sum_processed(segment, rows)))
     }
 
     fn rows_of(&self, segment: &Segment) -> Vec<Row> {
