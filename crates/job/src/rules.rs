@@ -77,6 +77,8 @@ table! {
     GateAndUpOfBytes = 512, Gradients, 16, JobSpec::takes_gate_and_up_of_bytes;
     /// See [`trimtab_model::Shortcuts::long_spans`].
     LongSpans = 1024, Gradients, 16, JobSpec::takes_shortcuts;
+    /// Large experts get longer expert chunks in a small step. See journal/decisions/step/long-expert-chunks.md.
+    LongExpertChunks = 2048, Gradients, 16, JobSpec::has_short_expert_chunks;
 }
 
 /// Never add to them.
