@@ -124,4 +124,20 @@ fn only_a_new_wide_job_gets_the_cheaper_arithmetic_and_its_keys_can_decline_that
     assert_eq!(Job::bind_again(file(&[]), &data, Some(&saved)).unwrap(), saved);
     assert!(new.as_earlier_versions_bound_it(None).iter().any(|it| it.fingerprint() == saved.fingerprint()));
     assert_eq!(fork(&new, "numerics.factors='int16'").native().shortcuts, none);
+fn only_a_new_job_with_large_experts_and_small_steps_gets_long_expert_chunks() {
+    const TUNING: &str = "steps = 10\ndata.path = 'data'\ntokens_per_step = 4096
+model = { layers = 2, hidden = 256, heads = 4, seq_len = 128, experts = 4, top_k = 2, expert_width = 704 }";
+    let folder = tempfile::tempdir().unwrap();
+    let data = data(&folder);
+    let bind = |keys: &[&str], saved: Option<&Job>| {
+        let keys = Vec::from_iter(keys.iter().map(|&key| key.to_owned()));
+        Job::bind_again(JobSpec::parse(TUNING, &keys).unwrap(), &data, saved).unwrap()
+    };
+    let chunks = |job: Job| (job.spec.follows(Rule::LongExpertChunks), job.batch_layout().expert_chunk_rows);
+    assert_eq!(chunks(bind(&[], None)), (true, 128));
+    assert_eq!(chunks(bind(&[], Some(&bind(&["rules=0"], None)))), (false, 16));
+    assert_eq!(chunks(bind(&["model.expert_width=64"], None)), (false, 16));
+    assert_eq!(chunks(bind(&["tokens_per_step=65536"], None)), (false, 256));
+    // Nine billion weights need more hosts for their state than 64 chunks could level.
+    assert_eq!(chunks(bind(&["model.layers=64", "model.experts=128", "model.hidden=512"], None)).1, 16);
 }
