@@ -1,23 +1,16 @@
 # Leaving the weights' gradients for idle threads
 
+**The choice.** In a pipeline, a backward task sends its inputs' gradient first. The weights' gradients wait in spare memory, for up to three token chunks of one layer, and fill the gaps. No bit changes.
+
 ## The problem
 
 A backward task computes the gradient of its inputs, which another host waits for, and that of its weights, which nobody needs before the step ends.
-The second is about a third of the task. Zero-bubble schedules run it when a device would be idle. Our model of the step expected 2% from that for ocean,
-and up to 27% for a 30B model in a pipeline.
+The second is about a third of the task. Zero-bubble schedules run it when a device would be idle. A host with whole layers has such gaps: on the rig it waited for 28% of a step.
+Our event model gave this change 10% of abyss's step on 128 machines.
 
-## What was built
+## The first attempt
 
-The commit "Leave the weights' gradients for idle threads" has it, and the next one removes it.
-
-The engine hands each group of matrix gradients to `UnitGradient::now_or_later`, with the packed factors that it holds. While a host's allowance of bytes lasts,
-they become tasks of the lowest priority, for dense stages and experts alike. Otherwise they run at once, as do those of sampled units and of borrowed experts.
-A microbatch passes a bucket only when its postponed tasks have run. A unit's largest integer travels with them, so the bound on the sums stays the same.
-
-## Measurements
-
-These are from `rig.py --like ocean-16 --skip 1 --steps 3`, with 8 hosts of one thread and an allowance of 256 MiB. There were only two rounds, in the order
-off, on, on, off. Other work kept the machine's remaining cores full, so the same arithmetic took from 2.6 to 3.6 s. All eight runs gave one digest.
+We had built it once (`983cedaa`) and removed it. These runs were of `rig.py --like ocean-16`, with 8 hosts of one thread and an allowance of 256 MiB, on a crowded machine.
 
 | Placement | Postponed | Step, s | Arithmetic, s | Waiting |
 |---|---|---|---|---|
@@ -26,11 +19,20 @@ off, on, on, off. Other work kept the machine's remaining cores full, so the sam
 | `pipeline_stages = 4` | No | 9.5, 11.0 | 2.6, 3.4 | 27%, 24% |
 | `pipeline_stages = 4` | Yes | 10.4, 11.2 | 3.3, 3.6 | 23%, 22% |
 
-Runs whose arithmetic was about equally slow differ by 3% or less, which is within the noise.
+Those hosts mostly waited for their links, so it showed no gain. A job without a pipeline therefore still postpones nothing.
 
-## The choice
+## What is different now
 
-It is left out, because it showed no gain and needs memory: about 54 kB a token for one dense stage of abyss, or 220 MB for one token chunk.
+| Then | Now | Why |
+|---|---|---|
+| A unit's postponed work was one task, which only experts could preempt. | It is cut into additions of 2^33 multiply-adds. Each looks at the queue after every block, and yields to any task or shared loop. | A thread that began abyss's shared experts would be lost to the next chunk for 0.4 s (calculated). |
+| A microbatch kept its place in the window until its gradients were added. | It gives that up when its inputs' gradient has left. | On the busiest host, the gradients wait until the step's end, and would shrink the window for all. |
+| The factors waited unguarded. | They have a checksum, which the last addition checks. | All else that waits between two tasks has one. |
 
-This does not refute the model. The rig's pipeline is short, its microbatches are few, and its hosts mostly wait for their links. Try it again if a trace of a long
-pipeline shows hosts that are idle while the next stage runs its backward pass.
+- **One bound.** All additions of a unit merge their largest integers, and the last to be dropped adds the bound. Otherwise an overflow would depend on the hosts' memory.
+- **An addition that yields goes back into the queue,** at its old place. We did not let urgent work run nested on its stack, because nested work cannot be preempted in turn.
+- **Most expert chunks are one addition.** Threads that add to the same sums take turns at a lock, which is held for a large part of a block's time when there are only 384 rows.
+- **A sampled unit postpones nothing,** so that its checksum covers its gradient. The same function computes a block either way, with the same checks of each product.
+- **These are computed at once too:** a borrowed expert's gradient, for which its lender waits; adapters; the head; expert chunks so short that several go together; and shared experts that already run while a wide stage's tokens travel.
+
+A token chunk of one layer of abyss holds about 0.36 GB (calculated), so the allowance is 1.1 GB. It comes out of the host's spare memory, before any kept gate and up values.
