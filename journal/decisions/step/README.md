@@ -13,7 +13,8 @@
 | [deliveries](deliveries.md) | A long step mirrors its sums on other hosts without draining its pipeline, so that one group too keeps its work. |
 | [hiding-the-exchange](hiding-the-exchange.md) | Tasks that other hosts wait for preempt the long dense stages. |
 | [sharing-a-token-chunk](sharing-a-token-chunk.md) | Idle threads take pieces of a task's loops, and every sum keeps its order. |
-| [postponed-gradients](postponed-gradients.md) | **Gone.** Leaving the weights' gradients for idle threads showed no gain. |
+| [postponed-gradients](postponed-gradients.md) | In a pipeline, the gradients of weights wait for idle threads. |
+| [long-expert-chunks](long-expert-chunks.md) | Large experts get longer chunks in the small steps of new jobs. |
 | [keeping-freed-memory](keeping-freed-memory.md) | A large job keeps freed memory while it is far from its limit. |
 | [idle-time](idle-time.md) | Where cores still idle on separate machines, and which remedies were kept. |
 | [priorities](priorities.md) | Messages leave by priority, and their queue forms in the host. |

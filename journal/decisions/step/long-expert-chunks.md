@@ -22,3 +22,10 @@ Small experts keep their chunks, since their sums stay in the cache. So do the r
 A chunk of more than 64 rows takes its weights' gradient from 7 bits, where a shorter one kept 16. Large steps always did.
 The model has two layers, a hidden size of 256, and top-2 of four experts of width 704. Its steps have 4,096 tokens, so its chunks go from 16 rows to 128. Each figure is a held-out loss on 65,536 tokens.
 
+| Seed | 160 steps from random weights: without; with | 60 more from trained weights: without; with |
+|---|---|---|
+| 1 | 4.9112; 4.9174 | 4.7923; 4.7923 |
+| 2 | 4.9131; 4.9282 | 4.7896; 4.7896 |
+| 3 | 4.8964; 4.8868 | 4.7950; 4.7950 |
+
+From random weights the mean rise is 0.08%, with a standard error of 0.15%. From trained weights none shows in four decimals. These runs are short, and the model is small.
