@@ -124,6 +124,9 @@ fn only_a_new_wide_job_gets_the_cheaper_arithmetic_and_its_keys_can_decline_that
     assert_eq!(Job::bind_again(file(&[]), &data, Some(&saved)).unwrap(), saved);
     assert!(new.as_earlier_versions_bound_it(None).iter().any(|it| it.fingerprint() == saved.fingerprint()));
     assert_eq!(fork(&new, "numerics.factors='int16'").native().shortcuts, none);
+}
+
+#[test]
 fn only_a_new_job_with_large_experts_and_small_steps_gets_long_expert_chunks() {
     const TUNING: &str = "steps = 10\ndata.path = 'data'\ntokens_per_step = 4096
 model = { layers = 2, hidden = 256, heads = 4, seq_len = 128, experts = 4, top_k = 2, expert_width = 704 }";

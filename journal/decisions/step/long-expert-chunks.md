@@ -1,6 +1,6 @@
 # Longer expert chunks in small steps
 
-**The choice.** A new job whose experts have at least 2^19 weights gets as few as 64 expert chunks in a step, until they have 256 rows. This is rule 64.
+**The choice.** A new job whose experts have at least 2^19 weights gets as few as 64 expert chunks in a step, until they have 256 rows. This is rule 2048.
 
 ## The problem
 
