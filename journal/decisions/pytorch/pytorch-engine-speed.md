@@ -54,3 +54,18 @@ Other programs also ran on those two cores, and the second row shows no gain bey
 
 With AVX2, 64% of the samples are in MKL's products, 10% in PyTorch's other kernels, 6% in Python, 8% in the host's compute threads, 3% in saving and the network, and 6% are idle.
 On the smallest model, Python and its allocations take a fifth. A pair of calls for one expert chunk took 1.1 ms within a worker and 2.5 ms in a job, so we would next send all of a layer's expert chunks in one request.
+
+## Where the start goes
+
+We sampled the trial of reef with two layers, once, on a crowded Ice Lake. It runs on one thread before the job is submitted, and took 38 s. Nothing was changed.
+
+| Part | Seconds |
+|---|---|
+| Importing PyTorch, and building and tracing the model | 10.3 |
+| Comparing a step at the job's own length | 10.9 |
+| Comparing the short steps | 7.3 |
+| Looking for mixing among a step's sequences | 2.3 |
+| All other checks and measurements | 7 |
+
+No one part is wasteful, so a quicker start with the same checks needs more cores. The comparison at full length and the search for mixing have tolerances, and could use the four that the sandbox allows, for at most 10 s.
+The trial could instead run while the hosts build the model, which would hide their imports too.

@@ -36,3 +36,33 @@ Those hosts mostly waited for their links, so it showed no gain. A job without a
 - **These are computed at once too:** a borrowed expert's gradient, for which its lender waits; adapters; the head; expert chunks so short that several go together; and shared experts that already run while a wide stage's tokens travel.
 
 A token chunk of one layer of abyss holds about 0.36 GB (calculated), so the allowance is 1.1 GB. It comes out of the host's spare memory, before any kept gate and up values.
+
+## The gain by itself
+
+The rig had six hosts of one thread on an otherwise idle AMD EPYC, with links of 142 MB/s and pairs of 38. The model is abyss at a quarter of its width, with five layers, 18 experts and 48 token chunks of 1,024 in a step.
+With six stages each host has one whole layer, and no replica. The release builds took turns, and each figure is the mean of steps 2 and 3. All digests were equal.
+
+The same arithmetic took from 24 to 28 s, so the second pair of columns divides each step by its arithmetic.
+
+| Stages; chunks in flight | Step before, s | After | Over its arithmetic, before | After | Gain by those |
+|---|---|---|---|---|---|
+| 6; 8 | 42.3 | 38.2, 42.8, 35.4 | 1.73 | 1.45, 1.52, 1.44 | **1.18** |
+| 6; 16 | 36.5, 35.7 | 35.9, 38.6, 34.6 | 1.40, 1.46 | 1.42, 1.38, 1.41 | 1.02 |
+| 3; 8 | 41.1, 40.3, 40.6 | 37.2, 41.4, 34.8 | 1.51, 1.56, 1.55 | 1.44, 1.49, 1.43 | 1.06 |
+
+Three runs of the earlier build passed our limit of 150 s and gave no figure, so the first row rests on one, which was its quickest. No run of the later build did. That build also had the changes below, which need a second thread to matter.
+
+**It gains where the window is short,** with about 1.3 chunks for a host. With 2.7 it gains little. The model expected 10% at 2.3 on a line of 128 hosts, and we have not timed it by itself at that length or on separate machines.
+
+## All threads on one chunk
+
+The rest of a chunk's way through a host is what only one thread does. In a trace at abyss's widths, routing took about 25 ms of a chunk, and taking in and passing on its hidden states 20 to 80 ms each, mostly for checksums and fresh pages.
+
+- **Threads now share the checksums of waiting activations.** By our count a layer reads a chunk's 42 MB about twenty times for them.
+- **Idle threads take whole calls of an expert.** Before, they shared only the loops within a call, which are short when it has 128 rows.
+
+With one layer of abyss, 16 experts and one chunk at a time on eight threads, threads waited for 7.5, 7.4 and 7.2% of a step before, and for 6.3, 6.2 and 6.2% after.
+That is both changes together, and the later build also had [longer expert chunks](long-expert-chunks.md). So little is left to gain here, and postponed gradients can fill what remains.
+
+We had expected the turn of a step to cost much processor time. Loading and checking weights took about 4 ns a weight each, and the update 23 ns, which for a host of abyss is under 2 s of its eight threads (calculated).
+Its time on machines is therefore probably the network's.
