@@ -29,3 +29,16 @@ The model has two layers, a hidden size of 256, and top-2 of four experts of wid
 | 3 | 4.8964; 4.8868 | 4.7950; 4.7950 |
 
 From random weights the mean rise is 0.08%, with a standard error of 0.15%. From trained weights none shows in four decimals. These runs are short, and the model is small.
+
+## Speed
+
+This is SmolLM2-135M upcycled to four experts, with steps of 4,096 tokens, on three threads of a crowded Ice Lake. Each row is one run, in processor seconds of all threads. Ours are development builds, and leave out saving.
+
+| | Experts | Dense | Update, exchange and checks | All |
+|---|---|---|---|---|
+| Chunks of 16 rows | 70 | 20 | 21 | 111 |
+| Chunks of 128 | 24 | 16 | 18 | **59** |
+| transformers in `f32`, on one thread | | | | 65 |
+
+The runs were at different times, and the dense layers, which did not change, were a fifth faster in the second. Allowing for that, the experts gain 2.3 times and the step 1.5.
+**That is 1.1 times transformers, where the aim was 1.5.** This processor has no bfloat16, and we did not time one that has. The update, which is computed twice, is now over a fifth of the step.

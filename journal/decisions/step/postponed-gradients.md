@@ -50,7 +50,7 @@ The same arithmetic took from 24 to 28 s, so the second pair of columns divides 
 | 6; 16 | 36.5, 35.7 | 35.9, 38.6, 34.6 | 1.40, 1.46 | 1.42, 1.38, 1.41 | 1.02 |
 | 3; 8 | 41.1, 40.3, 40.6 | 37.2, 41.4, 34.8 | 1.51, 1.56, 1.55 | 1.44, 1.49, 1.43 | 1.06 |
 
-Three runs of the earlier build passed our limit of 150 s and gave no figure, so the first row rests on one, which was its quickest. No run of the later build did. That build also had the changes below, which need a second thread to matter.
+Three runs of the earlier build passed our limit of 150 s and gave no figure, so the first row rests on one, which was presumably its quickest. No run of the later build did. That build also had the changes below, which need a second thread to matter.
 
 **It gains where the window is short,** with about 1.3 chunks for a host. With 2.7 it gains little. The model expected 10% at 2.3 on a line of 128 hosts, and we have not timed it by itself at that length or on separate machines.
 
