@@ -18,7 +18,7 @@ A vector of sixteen lanes is four registers, so the tiles are those of AVX2. Onl
 
 `smmla` would do twice the work of `sdot`. But it leaves 2 × 2 sums in a register and wants eight bytes of a column side by side, so it needs its own tile and layout. It was not built.
 
-`crates/numerics/test-on-arm.sh` runs the tests under QEMU. All 42 of `trimtab-numerics` pass there, and so do three of the trainer's four tests of golden digests. The one with bytes had not ended in time. `./test.sh` does not run it, so run it after changing `vector/` or a multiplier.
+`crates/numerics/test-on-arm.sh` runs the tests under QEMU. All 42 of `trimtab-numerics` pass there, and so did the trainer's four tests of golden digests, in 23 minutes on a crowded machine. That was before the rules of cheaper arithmetic got their digest. `./test.sh` does not run it, so run it after changing `vector/` or a multiplier.
 
 ## AMX
 
