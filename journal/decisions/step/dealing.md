@@ -61,10 +61,21 @@ A link carried 140 MB/s and the median pair 40, with a spread of 0.55 in the log
 | Fixed shares, while a changing host in 20 runs at 0.45 of its speed for two minutes | 264 | 233 |
 | **Dealt,** on those | 215 | 179 |
 | Dealt, without steering or a capacity | 178 | 168 |
+| Dealt, with a capacity factor of 1, so that experts overflow and tokens are rerouted | 188 | 179 |
 
-- Dealing gains **1.03 to 1.04 times on steady machines,** where the event model expected 1.04. It gains **1.23 to 1.30 times with stragglers.** The busiest host had 1.25 times the mean load.
-- **The order of steering and of the capacity costs 1 to 2%.** A partition's microbatches lie far apart, and one that is sure to fit overtakes. No expert overflowed in those runs.
+- On this short line, dealing gains **1.03 to 1.04 times on steady machines,** where the event model expected 1.04. It gains **1.23 to 1.30 times with stragglers.** The busiest host had 1.25 times the mean load.
+- **The order of steering and of the capacity costs 1 to 2%.** A partition's microbatches lie far apart, and one that is sure to fit overtakes. Where experts overflow, the last microbatches go one by one, and it costs **6 to 7%.**
   Steps with room to spare now leave the capacity out, as those of several groups do.
+
+**At full depth, dealing lost on steady machines.** These are first steps of one seed, with 28 layers on 64 hosts, which is about two replicas a layer, and 147 in flight. The mean host was busy for 412 to 445 s.
+
+| Seconds | Fixed shares | Dealt |
+|---|---|---|
+| Steady machines | 691 | 730 |
+| With the same stragglers | 928 | 808 |
+
+The event model has the same sign there, with 43.5 tokens/s against 46.7. The cause was not found. Some hosts went to their load limit, so we suspect that a bid cannot see which layer is short of hosts.
+Bids might lean toward the planned shares. That, and 128 hosts, are the next things to try.
 
 These have two seeds each, and the second step's seconds are given before and after the change.
 
