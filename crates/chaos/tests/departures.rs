@@ -747,9 +747,7 @@ fn a_notice_during_a_drain_sends_no_last_copy_twice() {
     }
 }
 
-/// It is among the known issues.
 #[test]
-#[should_panic(expected = "the job is lost")]
 fn a_running_job_hands_over_a_state_whose_bytes_alone_just_fit_the_notice() {
     on_a_large_state(44, |cluster, link| {
         slow_down(cluster, &[0, 1], link);

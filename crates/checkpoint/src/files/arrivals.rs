@@ -24,11 +24,11 @@ pub(super) struct Arrival {
 }
 
 impl Arrivals {
-    pub fn join(&self, route: Route, client: &FileClient) -> Arc<Arrival> {
+    pub fn join(&self, route: Route, is_last_copy: bool, client: &FileClient) -> Arc<Arrival> {
         let mut arrivals = self.0.lock();
         arrivals.retain(|_, arrival| arrival.strong_count() > 0);
         arrivals.get(&route).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let (client, file) = (client.counting_anew(), OnceCell::new());
+            let (client, file) = (client.counting_anew(is_last_copy), OnceCell::new());
             let arrival = Arc::new(Arrival { route: route.clone(), client, file });
             arrivals.insert(route, Arc::downgrade(&arrival));
             arrival
@@ -47,6 +47,6 @@ impl Arrival {
     }
 
     pub fn received_bytes(&self) -> u64 {
-        self.client.received_bytes()
+        self.client.received_bytes(self.route.0.bytes)
     }
 }

@@ -17,10 +17,11 @@ use trimtab_net::{Activity, Endpoint, Purpose, Receiver, Sender};
 use super::{
     BlobStore, BlobStoreError, DiskLimit, DiskListing, Extent, File, FileId, KnownFiles, Source,
     arrivals::Arrivals,
+    compression::decompress,
     hedging::Hedging,
     large,
     messages::{Envelope, FILE_BYTES_MAX, Peer, Reply, Request},
-    precedence::{Claim, Load},
+    precedence::{Claim, Load, Reader},
 };
 use crate::{HostId, JobId};
 
@@ -77,6 +78,8 @@ pub struct FileClient {
     idle: Arc<Mutex<IdleLinks>>,
     hedging: Arc<Hedging>,
     activity: Arc<Activity>,
+    /// If it reads one last copy, the length that this has on the link, once that is known.
+    compressed_bytes: Option<Arc<AtomicU64>>,
     pub(super) arrivals: Arrivals,
 }
 
@@ -92,6 +95,7 @@ impl FileClient {
             idle,
             hedging,
             activity,
+            compressed_bytes: None,
             arrivals,
             load,
             claim,
@@ -103,13 +107,18 @@ impl FileClient {
         self.activity.heard.swap(false, Relaxed)
     }
 
-    /// The same client, but with a count of its own of what it receives.
-    pub(super) fn counting_anew(&self) -> Self {
-        Self { activity: Arc::default(), ..self.clone() }
+    /// The same client, but with a count of its own of what it receives of one file.
+    pub(super) fn counting_anew(&self, is_last_copy: bool) -> Self {
+        Self { activity: Arc::default(), compressed_bytes: is_last_copy.then(Arc::default), ..self.clone() }
     }
 
-    pub(super) fn received_bytes(&self) -> u64 {
-        self.activity.frame_bytes.load(Relaxed)
+    /// How many of that file's `bytes` have arrived.
+    pub(super) fn received_bytes(&self, bytes: u64) -> u64 {
+        let received = self.activity.frame_bytes.load(Relaxed);
+        match self.compressed_bytes.as_ref().map_or(0, |it| it.load(Relaxed)) {
+            0 => received,
+            compressed => (received as f64 / compressed as f64 * bytes as f64) as u64,
+        }
     }
 
     /// The same client, but a disk refuses what it stores if that would take the file's job past `limit`.
@@ -200,18 +209,19 @@ impl FileClient {
 
     /// Has `peer` fetch a file from one of `holders` and store it durably.
     pub async fn copy(&self, peer: &Peer, id: &FileId, holders: &[Peer]) -> Result<(), FileError> {
-        self.counted_copy(peer, id, holders, &AtomicU64::default()).await
+        self.order(peer, Request::Copy(id.clone(), holders.to_vec(), false)).await
     }
 
-    /// The same. While `peer` is at work, this raises `arrived_bytes` to what it says it has received.
-    pub async fn counted_copy(
+    /// The same for a last copy, which travels compressed. While `peer` is at work, this raises `arrived_bytes` to what it says it has
+    /// received.
+    pub async fn rescue(
         &self,
         peer: &Peer,
         id: &FileId,
         holders: &[Peer],
         arrived_bytes: &AtomicU64,
     ) -> Result<(), FileError> {
-        let request = Request::Copy(id.clone(), holders.to_vec());
+        let request = Request::Copy(id.clone(), holders.to_vec(), true);
         self.counted_call(peer, request, Bytes::new(), arrived_bytes).await.map(drop)
     }
 
@@ -309,9 +319,21 @@ impl FileClient {
         hash: Hash,
     ) -> Result<Bytes, FileError> {
         let reader = self.load.as_ref().map(|load| load.as_reader_of(&peer.id)).unwrap_or_default();
-        let bytes = match self.own(peer) {
-            Some(blob_store) => blob_store.read(id, range).await.map_err(refused_by(peer))?,
-            None => self.call(peer, Request::Read(id.clone(), range, reader), Bytes::new()).await?.1,
+        let bytes = match (self.own(peer), self.own.as_ref().zip(self.compressed_bytes.as_ref())) {
+            (Some(blob_store), _) => blob_store.read(id, range).await.map_err(refused_by(peer))?,
+            (None, None) => self.call(peer, Request::Read(id.clone(), range, reader), Bytes::new()).await?.1,
+            (None, Some((blob_store, compressed_bytes))) => {
+                let length = range.end.saturating_sub(range.start) as usize;
+                let request = Request::Read(id.clone(), range, Reader::LastCopy);
+                match self.counted_call(peer, request, Bytes::new(), compressed_bytes).await? {
+                    (Reply::Compressed, bytes) => {
+                        // What cannot be decompressed has the wrong hash, like any other damage.
+                        let work = async move { Ok(decompress(&bytes, length).unwrap_or_default().into()) };
+                        blob_store.compute(work).await.map_err(refused_by(peer))?
+                    }
+                    (_, bytes) => bytes,
+                }
+            }
         };
         self.load.iter().for_each(|load| load.note_arrival(&peer.id, bytes.len()));
         if large::hash(&bytes).await == hash {

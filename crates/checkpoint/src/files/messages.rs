@@ -36,8 +36,8 @@ pub(super) enum Request {
     Remove(Vec<FileId>, Option<u64>),
     /// If the flag is set, the removals that were decided from earlier listings are fenced off first.
     List(Option<JobId>, bool),
-    /// Fetch the file from one of these peers, and store it, even if the caller goes away.
-    Copy(FileId, Vec<Peer>),
+    /// Fetch the file from one of these peers, and store it, even if the caller goes away. The flag marks a last copy.
+    Copy(FileId, Vec<Peer>, #[serde(with = "Since::<16>")] bool),
     /// Store the content of the first file under the second name too.
     Link(FileId, FileId),
     /// Replay these chunks of the job in the payload, and store them under the name, if there is one.
@@ -61,8 +61,11 @@ pub(super) enum Reply {
     /// Another host now has this address. Storing the file here would break the planned placement of copies.
     WrongHost,
     Named(Vec<FileId>),
-    /// Like `Working`, with the bytes of a copy that have arrived, or else the number of the host's files.
+    /// Like `Working`, with the bytes of a copy that have arrived, the length of the compressed answer that follows, or else
+    /// the number of the host's files.
     Progress(u64),
     Changed(Changes),
     Arriving(Vec<Route>),
+    /// Like `Done`, with a compressed payload. Only a [`Reader::LastCopy`] gets this.
+    Compressed,
 }

@@ -8,6 +8,7 @@ mod arrivals;
 mod blob_store;
 mod changes;
 mod client;
+mod compression;
 mod disk;
 mod disk_limit;
 mod file;

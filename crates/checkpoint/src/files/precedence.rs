@@ -35,6 +35,8 @@ pub(super) enum Reader {
     Other,
     Load,
     LateLoad,
+    /// A copy whose holder is about to go. It is sent compressed.
+    LastCopy,
 }
 
 /// One host's reading of the chunks that its experts wait for.

@@ -8,7 +8,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use trimtab_net::Connection;
 
+use super::compression::compress;
 use super::messages::{Envelope, FILE_BYTES_MAX, Reply, Request};
+use super::precedence::Reader;
 use super::{BlobStore, BlobStoreError, DiskLimit, File, FileClient, Replay};
 
 const WORKING_NOTICE: Duration = Duration::from_secs(1);
@@ -28,7 +30,9 @@ pub async fn serve(
     receiver.set_timeout(Some(IDLE));
     while let Ok(((host, limit, request), payload)) = receiver.receive::<Envelope>(FILE_BYTES_MAX).await {
         let arrival = match &request {
-            Request::Copy(id, holders) => Some(client.arrivals.join((id.clone(), holders.clone()), &client)),
+            Request::Copy(id, holders, is_last_copy) => {
+                Some(client.arrivals.join((id.clone(), holders.clone()), *is_last_copy, &client))
+            }
             _ => None,
         };
         let notices_apart = if arrival.is_some() { COPYING_NOTICE } else { WORKING_NOTICE };
@@ -36,6 +40,7 @@ pub async fn serve(
             Request::Read(id, _, reader) if id.kind.is_state() => Some(*reader),
             _ => None,
         };
+        let is_last_copy = matches!(request, Request::Read(_, _, Reader::LastCopy));
         client.claim.note_read(reader);
         let work = async {
             if host != *blob_store.host() {
@@ -49,12 +54,20 @@ pub async fn serve(
         loop {
             let finished = tokio::time::timeout(notices_apart, &mut work).await;
             let is_last = finished.is_ok();
-            let progress =
-                || arrival.as_ref().map_or_else(|| blob_store.file_count(), |it| it.received_bytes());
+            let progress = || match &arrival {
+                Some(arrival) => arrival.received_bytes(),
+                None if is_last_copy => 0,
+                None => blob_store.file_count(),
+            };
             let (reply, payload) = finished.unwrap_or_else(|_| match progress() {
                 0 => (Reply::Working, Bytes::new()),
                 count => (Reply::Progress(count), Bytes::new()),
             });
+            if matches!(reply, Reply::Compressed)
+                && sender.send(&Reply::Progress(payload.len() as u64), Bytes::new()).await.is_err()
+            {
+                return;
+            }
             let is_listing = matches!(reply, Reply::Listed(_) | Reply::Changed(_) | Reply::Named(_));
             let claim = client.claim.clone();
             let pause = move || {
@@ -91,6 +104,18 @@ async fn answer(
         blob_store.fence_removals().await;
     }
     match request {
+        Request::Read(id, range, Reader::LastCopy) if id.kind.is_state() => {
+            let content = blob_store.read(&id, range).await?;
+            let work = async move {
+                Ok(match compress(&content) {
+                    Ok(compressed) if compressed.len() < content.len() => {
+                        (Reply::Compressed, compressed.into())
+                    }
+                    _ => (Reply::Done, content),
+                })
+            };
+            return blob_store.compute(work).await;
+        }
         Request::Read(id, range, _) => return Ok((Reply::Done, blob_store.read(&id, range).await?)),
         Request::ListChanges(known, _) => {
             return Ok((Reply::Changed(blob_store.changes(known).await?), Bytes::new()));
@@ -121,8 +146,8 @@ async fn answer(
         Request::ReadReplayed(source) => {
             return Ok((Reply::Done, replay.replay(payload, vec![source]).await?));
         }
-        Request::Copy(id, holders) => {
-            let arrival = client.arrivals.join((id, holders), client);
+        Request::Copy(id, holders, is_last_copy) => {
+            let arrival = client.arrivals.join((id, holders), is_last_copy, client);
             blob_store.put(arrival.file().await.ok_or(BlobStoreError::Absent)?, limit).await?;
         }
         Request::Arrivals => return Ok((Reply::Arriving(client.arrivals.routes()), Bytes::new())),
