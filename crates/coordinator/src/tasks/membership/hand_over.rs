@@ -4,7 +4,7 @@
 //! - A host is let go only if an inventory, which was begun after its last duty had ended, shows no last copy on it. Until then
 //!   the hand-over is repeated, for as long as the host stays, which may be beyond its notice.
 //! - Those inventories fence, so no removal that was decided earlier takes a copy that they count.
-//! - A copy that is to be the only one is reread first, for as long as the notice allows, since its damage may not be known yet.
+//! - Nor while it would leave a copy alone that is not confirmed. If its holder is late in rereading that, the leaver sends its own.
 //! - Each host sends its own files, and inventories are taken meanwhile, so none waits for another's copies.
 //! - All of it follows from what the hosts report, so a new leader goes on even with the copies that are half sent.
 //! - Content that forks share travels once. Its other names become links.
@@ -13,20 +13,19 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Fuse, FusedFuture, join, join_all};
+use futures::future::{Fuse, FusedFuture, join};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, stream};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{FileId, Peer};
 
 use crate::inventory::{FailedRoutes, HostInventory, Inventory, Preferences, TIMEOUT, link_key};
 use crate::state::{Event, Leaver};
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::membership::last_copies::{
-    Age, AtRisk, Newest, Risk, at_risk, lone_copies, prioritize, receivers,
-};
+use crate::tasks::membership::last_copies::{Age, AtRisk, Newest, Risk, at_risk, prioritize, receivers};
 use crate::tasks::membership::pace::Pace;
+use crate::tasks::membership::rereads::{Copy, Rereads};
 use crate::tasks::membership::transfers::{Parcel, Routes, Transfer, Transfers};
 use crate::tasks::term::Term;
 
@@ -43,10 +42,6 @@ const LISTING_DIVISOR: u32 = 3;
 const LISTING_AWAITED_MIN: Duration = Duration::from_secs(1);
 /// A host that waits only for further copies is let go this long before its notice ends.
 const TIME_TO_EXIT: Duration = Duration::from_secs(1);
-/// Rereading may take one part in so many of the time that is left. The rest is for the copies that it shows to be needed.
-const REREADING_DIVISOR: u32 = 3;
-/// It delays every restart of a stable host.
-const REREADING_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct HandOver {
@@ -60,8 +55,7 @@ struct HandOver {
     /// When the latest copy of each file ended, unless it is under way.
     attempts: BTreeMap<FileId, Option<Instant>>,
     transfers: Transfers,
-    /// For each stable host, when the copies that it will leave alone had been reread, unless that is under way.
-    rereads: BTreeMap<HostId, Option<Instant>>,
+    rereads: Rereads,
     /// Of the hosts that have last copies of saved steps.
     paces: BTreeMap<HostId, Pace>,
     /// By the name of the manifest.
@@ -74,6 +68,8 @@ struct Survey {
     inventory: Inventory,
     has_receivers: bool,
     files: Vec<AtRisk>,
+    /// The confirmed copies that a stable leaver would leave alone.
+    confirmed: BTreeSet<Copy>,
     arrivals: Routes,
     newest: BTreeMap<FileId, Arc<Newest>>,
 }
@@ -100,12 +96,12 @@ pub(crate) async fn run(term: &Arc<Term>) {
             }
         }
         copies.extend(work.begin_copies(term));
+        rereads.extend(work.begin_rereads());
         work.judge_paces(term);
         tokio::select! {
             biased;
             survey = &mut surveying => {
                 work.take_in(term, survey);
-                rereads.extend(work.begin_rereads());
                 is_due_at = is_due_at.min(Instant::now() + PAUSE_BETWEEN_INVENTORIES);
             }
             Some((number, has_worked)) = copies.next() => {
@@ -113,9 +109,10 @@ pub(crate) async fn run(term: &Arc<Term>) {
                     is_due_at = Instant::now();
                 }
             }
-            Some(leaver) = rereads.next() => {
-                is_due_at = Instant::now();
-                work.rereads.insert(leaver, Some(is_due_at));
+            Some((copy, is_intact)) = rereads.next() => {
+                if work.rereads.end(copy, is_intact) {
+                    is_due_at = Instant::now();
+                }
             }
             () = sleep(LEAVERS_POLL) => {}
         }
@@ -137,14 +134,26 @@ impl HandOver {
         // Once copies are under way nothing waits for a manifest, and each read that is given up wastes their link.
         let manifests_awaited_for =
             if self.attempts.is_empty() { MANIFESTS_AWAITED_FOR } else { hosts.patience };
-        let is_first = self.inventory.is_none();
+        let (earlier, confirmed_earlier) = (self.inventory.clone(), self.rereads.confirmed.clone());
         async move {
-            let arrivals = async { if is_first { arrivals(term).await } else { BTreeMap::new() } };
+            let arrivals = async { if earlier.is_none() { arrivals(term).await } else { BTreeMap::new() } };
             let (inventory, arrivals) =
                 join(hosts.fill(None, |id| leavers.contains(id), true, false), arrivals).await;
             let receivers = receivers(&term.state());
             let inventory = inventory.counting_only(|host| receivers.contains(&host.peer.id));
-            let mut files = at_risk(&term.state(), &inventory, &receivers, |file| handed_over.contains(file));
+            let mut confirmed = BTreeSet::new();
+            let is_confirmed = |host: usize, file: &FileId| {
+                let HostInventory { peer, session, .. } = &inventory.hosts[host];
+                let is_new = |earlier: &Arc<Inventory>| {
+                    earlier.host(&peer.id).is_some_and(|it| it.session == *session)
+                        && !earlier.sources(file).contains(peer)
+                };
+                let copy = (peer.id.clone(), file.clone());
+                (confirmed_earlier.contains(&copy) || earlier.as_ref().is_some_and(is_new))
+                    && confirmed.insert(copy)
+            };
+            let was_handed_over = |file: &FileId| handed_over.contains(file);
+            let mut files = at_risk(&term.state(), &inventory, &receivers, was_handed_over, is_confirmed);
             let manifests = BTreeSet::from_iter({
                 let (state, jobs) = (term.state(), BTreeSet::from_iter(files.iter().map(|it| &it.file.job)));
                 let saved = jobs.into_iter().filter_map(|job| state.jobs.get(job)?.record.saved.as_ref());
@@ -168,13 +177,34 @@ impl HandOver {
                 &known.iter().map(|(name, it)| (name.job.clone(), &**it)).collect(),
                 &sufficient,
             );
-            Survey { inventory, has_receivers: !receivers.is_empty(), files, arrivals, newest: known }
+            Survey {
+                inventory,
+                has_receivers: !receivers.is_empty(),
+                files,
+                confirmed,
+                arrivals,
+                newest: known,
+            }
         }
     }
 
     /// Replaces the queues, and lets the hosts go that are done.
     fn take_in(&mut self, term: &Arc<Term>, survey: Survey) {
-        let Survey { inventory, has_receivers, files, arrivals, newest } = survey;
+        let Survey { inventory, has_receivers, files, confirmed, arrivals, newest } = survey;
+        let lone_copy = |file: &FileId| {
+            (inventory.hosts[inventory.lasting_holders(file)[0]].peer.id.clone(), file.clone())
+        };
+        let unconfirmed = Vec::from_iter(files.iter().filter(|it| it.risk == Risk::Unconfirmed).map(|it| {
+            let leavers = self.leavers.iter().filter(|leaver| it.leavers.contains(&leaver.id));
+            (
+                lone_copy(&it.file),
+                leavers.map(|it| it.ends_at - Instant::now()).min().unwrap_or(Duration::ZERO),
+            )
+        }));
+        let reread_meanwhile =
+            unconfirmed.iter().map(|it| &it.0).filter(|it| self.rereads.confirmed.contains(it));
+        self.rereads.confirmed = reread_meanwhile.cloned().chain(confirmed).collect();
+        self.rereads.expect(unconfirmed.into_iter(), Instant::now());
         self.transfers.inherited.extend(arrivals);
         self.transfers.lacks_reports = {
             let state = term.state();
@@ -225,53 +255,36 @@ impl HandOver {
                     .entry(host)
                     .and_modify(|worst: &mut Risk| *worst = *risk.min(worst))
                     .or_insert(*risk);
-                if *risk != Risk::AwaitsRepair {
+                let awaits_rereading =
+                    *risk == Risk::Unconfirmed && !self.rereads.is_late(&lone_copy(&parcel.file).0);
+                if *risk != Risk::AwaitsRepair && !awaits_rereading {
                     self.queues.entry(host.clone()).or_default().push_back(parcel.clone());
                 }
             }
         }
         let is_done = |Leaver { id, ends_at, is_free, .. }: &Leaver| {
             let is_out_of_time = Instant::now() + PAUSE_BETWEEN_INVENTORIES + TIME_TO_EXIT >= *ends_at;
-            let is_reread = match self.rereads.get(id) {
-                Some(ended_at) => ended_at.is_some_and(|at| at <= inventory.begun_at),
-                None => lone_copies(&inventory, id).is_empty(),
-            };
             *is_free
-                && (is_reread || is_out_of_time)
                 && (inventory.host(id).is_some() || !has_receivers)
-                && worst_risks.get(id).is_none_or(|risk| is_out_of_time && !risk.is_of_a_last_copy())
+                && worst_risks.get(id).is_none_or(|risk| is_out_of_time && *risk > Risk::Unconfirmed)
         };
         term.handle(Event::HandedOver(self.leavers.iter().filter(|it| is_done(it)).cloned().collect()));
         self.attempts.retain(|file, ended_at| ended_at.is_none() || !inventory.sources(file).is_empty());
         (self.inventory, self.newest) = (Some(inventory.into()), newest);
     }
 
-    /// Each gives its leaver. The next inventory shows the damage that it has found.
-    fn begin_rereads(&mut self) -> Vec<impl Future<Output = HostId> + use<>> {
-        let mut rereads = Vec::new();
-        let Some(inventory) = &self.inventory else { return rereads };
-        self.rereads.retain(|id, _| self.leavers.iter().any(|it| it.id == *id));
-        // Last copies have the disks first.
-        for Leaver { id, ends_at, .. } in self.leavers.iter().filter(|it| !self.paces.contains_key(&it.id)) {
-            let copies =
-                if self.rereads.contains_key(id) { BTreeMap::new() } else { lone_copies(inventory, id) };
-            if copies.is_empty() {
-                continue;
+    /// Each gives its copy, and whether that is intact. The next inventory shows the damage that it has found.
+    fn begin_rereads(&mut self) -> Vec<impl Future<Output = (Copy, bool)> + use<>> {
+        let begun = self.rereads.begin(|file| self.attempts.get(file) == Some(&None));
+        let reread = |(host, file): Copy| {
+            let inventory = self.inventory.clone().expect("an inventory has shown the copy");
+            async move {
+                let is_intact =
+                    inventory.check(inventory.host(&host).expect("it has listed the copy"), &file).await;
+                ((host, file), is_intact)
             }
-            self.rereads.insert(id.clone(), None);
-            let limit = REREADING_TIME_MAX.min((*ends_at - Instant::now()) / REREADING_DIVISOR);
-            let (id, inventory) = (id.clone(), inventory.clone());
-            rereads.push(async move {
-                let reread = async |(&host, files): (&usize, &Vec<FileId>)| {
-                    for file in files {
-                        inventory.check(&inventory.hosts[host], file).await;
-                    }
-                };
-                let _ = timeout(limit, join_all(Vec::from_iter(copies.iter().map(reread)))).await;
-                id
-            });
-        }
-        rereads
+        };
+        begun.into_iter().map(reread).collect()
     }
 
     fn set_paces<'a>(&mut self, last_copies: impl Iterator<Item = &'a Parcel>) {
@@ -420,8 +433,12 @@ async fn copy(
     let Parcel { file, risk, .. } = &parcel;
     let Ok(_copying) = term.copier.gate(&file.job).try_read_owned() else { return false };
     let index_of = |id: HostId| inventory.hosts.iter().position(|host| host.peer.id == id);
-    let (copies, target) =
-        (if let Risk::ShortOf(copies) = risk { *copies } else { 1 }, target.and_then(index_of));
+    let copies = match risk {
+        Risk::ShortOf(copies) => *copies,
+        Risk::Unconfirmed => 2,
+        _ => 1,
+    };
+    let target = target.and_then(index_of);
     let is_only_source = target.is_some() && has_one_source;
     let twin = parcel.twin.as_ref().map(|twin| (twin, inventory.lasting_holders(twin)));
     let preferences = Preferences {
@@ -429,7 +446,7 @@ async fn copy(
         source: index_of(sender),
         is_only_source,
         targets: target.as_slice(),
-        arrived_bytes: Some(&arrived_bytes),
+        arrived_bytes: risk.is_of_a_last_copy().then_some(&*arrived_bytes),
     };
     let holders = inventory.replicate_with(file, None, copies, preferences).await;
     if holders.len() <= inventory.lasting_holders(file).len() {

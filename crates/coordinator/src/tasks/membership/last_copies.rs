@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A copy counts only on a host that stays, and so on none that is draining or has a notice.
-//! - A file that a staying stable host has is left to the repairer, so a host that only restarts moves no other.
+//! - A file whose copy a staying stable host has confirmed is left to the repairer, so a host that only restarts moves no other.
 //! - The newest steps of all jobs come before the kept, the unsaved and the other ones, and every first copy comes before any second.
 
 use std::cmp::Reverse;
@@ -22,6 +22,8 @@ use crate::state::State;
 pub(super) enum Risk {
     Lost,
     LeftOnSpotHosts,
+    /// Its only other copy may have damage that nobody has found.
+    Unconfirmed,
     /// It has been handed over once, and should have so many copies.
     ShortOf(usize),
     /// It lacks a copy that the repairer is making, since that counts none on a spot host with a notice, or on a disk that cannot sync.
@@ -103,6 +105,7 @@ pub(super) fn at_risk(
     inventory: &Inventory,
     receivers: &BTreeSet<HostId>,
     was_handed_over: impl Fn(&FileId) -> bool,
+    mut is_confirmed: impl FnMut(usize, &FileId) -> bool,
 ) -> Vec<AtRisk> {
     let has_stable_receiver = receivers.iter().any(|id| !state.hosts[id].is_spot());
     let has_notice = Vec::from_iter(inventory.hosts.iter().map(|it| state.notice(&it.peer.id).is_some()));
@@ -125,6 +128,9 @@ pub(super) fn at_risk(
         } else if has_stable_receiver && staying.iter().all(is_spot) && !leavers.iter().all(is_spot) {
             leavers.retain(|host| !is_spot(host));
             Risk::LeftOnSpotHosts
+        } else if staying.len() == 1 && !leavers.iter().all(is_spot) && !is_confirmed(staying[0], file) {
+            // Spot hosts alone wait for a fresh copy instead.
+            Risk::Unconfirmed
         } else if staying.len() >= copies.min(receivers.len()) {
             return None;
         } else if was_handed_over(file) {
@@ -143,22 +149,6 @@ pub(super) fn at_risk(
     judged.collect()
 }
 
-/// By staying host, the files of a stable `leaver` that only this host will have, with the newest of each job first. A spot host
-/// has none, since it waits for a fresh copy.
-pub(super) fn lone_copies(inventory: &Inventory, leaver: &HostId) -> BTreeMap<usize, Vec<FileId>> {
-    let mut by_host = BTreeMap::<usize, Vec<FileId>>::new();
-    let leaver = inventory.index_of(leaver).filter(|&host| !inventory.hosts[host].is_spot);
-    let Some(leaver) = leaver else { return by_host };
-    for (file, holders) in inventory.jobs.values().flatten().rev() {
-        if holders.intact.contains(&leaver)
-            && let [host] = inventory.lasting_holders(file)[..]
-        {
-            by_host.entry(host).or_default().push(file.clone());
-        }
-    }
-    by_host
-}
-
 /// A later step of a job whose record is current becomes saved only on hosts that stay, or that have a duty until it is.
 fn may_be_saved(state: &State, file: &FileId) -> bool {
     match (file.kind, state.jobs.get(&file.job)) {
@@ -175,7 +165,7 @@ fn may_be_saved(state: &State, file: &FileId) -> bool {
     }
 }
 
-/// Puts the most urgent first, and small jobs before large ones. Drops what may be garbage, unless it is a last copy. The steps of
+/// Puts the most urgent first, and small jobs before large ones. Drops what may be garbage, unless it may be a last copy. The steps of
 /// the `sufficient` jobs need only the files that their manifests name.
 pub(super) fn prioritize(
     files: &mut Vec<AtRisk>,
@@ -185,7 +175,7 @@ pub(super) fn prioritize(
     let is_of_newest_step =
         |file: &FileId| file.kind != Kind::Log && newest.get(&file.job).is_none_or(|it| it.needs(file));
     files.retain(|AtRisk { file, risk, .. }| {
-        risk.is_of_a_last_copy()
+        *risk <= Risk::Unconfirmed
             || is_of_newest_step(file)
             || newest.get(&file.job).is_some_and(|it| it.retained_steps.contains(&file.step))
     });

@@ -10,6 +10,7 @@
 pub(crate) mod hand_over;
 mod last_copies;
 mod pace;
+mod rereads;
 mod transfers;
 
 use std::collections::BTreeMap;
