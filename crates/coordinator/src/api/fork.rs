@@ -32,6 +32,7 @@ use crate::api::leader::Leader;
 use crate::api::reading::SavedStep;
 use crate::api::view::JobView;
 use crate::error::LeaderError;
+use crate::inventory::Inventory;
 use crate::record::Submission;
 use crate::tasks::jobs::loadable::{check_computed_from, describe_file};
 use crate::tasks::jobs::records;
@@ -312,8 +313,8 @@ impl Copier<'_> {
 
     /// Gives each file its new name wherever it lies, and then makes the copies that are still missing.
     async fn link(&self, links: &[(FileId, FileId)]) -> Result<(), LeaderError> {
-        let (term, before) = (&self.saved.leader.term, &self.saved.inventory);
-        let link = async |(old, new): &(FileId, FileId)| {
+        let term = &self.saved.leader.term;
+        let link = async |before: &Inventory, (old, new): &(FileId, FileId)| {
             // A host that is drained must not become needed again.
             let lasting = Some(before.lasting_holders(old)).filter(|holders| !holders.is_empty());
             let holders =
@@ -324,9 +325,16 @@ impl Copier<'_> {
             )
             .await;
         };
-        stream::iter(Vec::from_iter(links.iter().map(link))).buffered(FILES_AT_ONCE).count().await;
+        let all = Vec::from_iter(links.iter().map(|it| link(&self.saved.inventory, it)));
+        stream::iter(all).buffered(FILES_AT_ONCE).count().await;
 
-        let after = term.inventory(Some(self.names.job)).await;
+        let mut after = term.inventory(Some(self.names.job)).await;
+        let unlinked = Vec::from_iter(links.iter().filter(|(_, new)| after.holders(new).intact.is_empty()));
+        if let Some(now) = self.saved.after_moves(Vec::from_iter(unlinked.iter().map(|(old, _)| old))).await {
+            let again = Vec::from_iter(unlinked.iter().map(|it| link(&now, it)));
+            stream::iter(again).buffered(FILES_AT_ONCE).count().await;
+            after = term.inventory(Some(self.names.job)).await;
+        }
         let complete =
             async |(old, new): &(FileId, FileId)| match after.replicate(new, None, self.copies).await {
                 holders if !after.are_too_few(&holders, self.copies) => Ok(()),

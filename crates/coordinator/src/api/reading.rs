@@ -106,13 +106,20 @@ impl SavedStep {
     }
 
     /// Where the job's files are now, if one of these `files` of its state has got another holder since the step was opened.
-    async fn after_moves<'a>(&self, files: impl IntoIterator<Item = &'a FileId>) -> Option<Inventory> {
+    pub(super) async fn after_moves<'a>(
+        &self,
+        files: impl IntoIterator<Item = &'a FileId>,
+    ) -> Option<Inventory> {
         let had_holders = |file: &&FileId| file.kind.is_state() && !self.inventory.sources(file).is_empty();
         let files =
             Some(Vec::from_iter(files.into_iter().filter(had_holders))).filter(|it| !it.is_empty())?;
         let now = self.leader.term.inventory(Some(&self.id.job)).await;
-        let has_moved = |file| now.sources(file).iter().any(|it| !self.inventory.sources(file).contains(it));
-        files.into_iter().any(has_moved).then_some(now)
+        files.into_iter().any(|file| self.has_moved(file, &now)).then_some(now)
+    }
+
+    /// Whether `file` has `now` a holder that it lacked when the step was opened.
+    pub(super) fn has_moved(&self, file: &FileId, now: &Inventory) -> bool {
+        now.sources(file).iter().any(|it| !self.inventory.sources(file).contains(it))
     }
 
     /// Cuts the lost files of its history out of those that have absorbed them, which only a lost manifest names.

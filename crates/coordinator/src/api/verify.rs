@@ -151,38 +151,57 @@ async fn check_copies(saved: &SavedStep, found: &mut Verification) {
     let others = whole_forms.iter().map(|it| &it.file).chain([submission.id()]);
     let others = others.filter(|it| !saved.inventory.sources(it).is_empty());
     let files = BTreeSet::from_iter(needed.iter().chain(others).cloned());
-    let check = async |file: &FileId| {
-        let (mut intact, mut problems) = (Vec::new(), Vec::new());
-        for peer in saved.inventory.sources(file) {
-            let check = saved.leader.term.files.check(&peer, file);
-            let Some(outcome) = unless_gone(saved, &peer, check).await else {
-                problems.push(lost_meanwhile(&peer));
-                continue;
-            };
-            match outcome {
-                Ok(()) => intact.extend(saved.inventory.host(&peer.id).map(|host| host.site())),
-                // The repairer may just have moved it, and otherwise the count shows that it is missing.
-                Err(FileError::Refused(_, BlobStoreError::Absent)) => {}
-                Err(error) => problems.push(format!("{file}: {error}")),
+    found.files = files.len();
+    let (mut files, mut reopened) = (Vec::from_iter(files), None);
+    while !files.is_empty() {
+        let saved = reopened.as_ref().unwrap_or(saved);
+        let checks = files.iter().map(|file| check_file(saved, file, needed.contains(file)));
+        let checks =
+            stream::iter(Vec::from_iter(checks)).buffered(checks_at_once(saved)).collect::<Vec<_>>().await;
+        let is_short = |check: &FileCheck| check.shortage.is_some() && check.problems.is_empty();
+        let now = if checks.iter().any(is_short) { Some(saved.reopened().await) } else { None };
+        let mut moved = Vec::new();
+        for (file, check) in files.into_iter().zip(checks) {
+            if is_short(&check) && now.as_ref().is_some_and(|now| saved.has_moved(&file, &now.inventory)) {
+                moved.push(file);
+            } else {
+                found.copies_intact += check.intact;
+                found.problems.extend(check.problems.into_iter().chain(check.shortage));
             }
         }
-        if !needed.contains(file) {
-            return (intact.len(), problems);
-        }
-        let wanted = saved.job().spec.save.copies;
-        let is_only_on_spot = !intact.is_empty() && intact.iter().all(|site| site.is_spot);
-        let counted = if is_only_on_spot { intact.len() } else { count_copies(&intact) };
-        let why = if counted < intact.len() { ", since all spot hosts count for one" } else { "" };
-        problems.extend((counted < wanted).then(|| format!("{file} has {counted} of {wanted} copies{why}")));
-        problems.extend(is_only_on_spot.then(|| format!("{file} is only on spot hosts")));
-        (intact.len(), problems)
-    };
-    found.files = files.len();
-    let checks: Vec<_> = files.iter().map(check).collect();
-    for (intact, problems) in stream::iter(checks).buffered(checks_at_once(saved)).collect::<Vec<_>>().await {
-        found.copies_intact += intact;
-        found.problems.extend(problems);
+        (files, reopened) = (moved, now);
     }
+}
+
+/// What became of the copies of one file.
+struct FileCheck {
+    intact: usize,
+    problems: Vec<String>,
+    /// Why the intact ones are too few.
+    shortage: Option<String>,
+}
+
+async fn check_file(saved: &SavedStep, file: &FileId, is_needed: bool) -> FileCheck {
+    let (mut intact, mut problems) = (Vec::new(), Vec::new());
+    for peer in saved.inventory.sources(file) {
+        match unless_gone(saved, &peer, saved.leader.term.files.check(&peer, file)).await {
+            None => problems.push(lost_meanwhile(&peer)),
+            Some(Ok(())) => intact.extend(saved.inventory.host(&peer.id).map(|host| host.site())),
+            // The repairer may just have moved it, and otherwise the count shows that it is missing.
+            Some(Err(FileError::Refused(_, BlobStoreError::Absent))) => {}
+            Some(Err(error)) => problems.push(format!("{file}: {error}")),
+        }
+    }
+    let wanted = saved.job().spec.save.copies;
+    let is_only_on_spot = !intact.is_empty() && intact.iter().all(|site| site.is_spot);
+    let counted = if is_only_on_spot { intact.len() } else { count_copies(&intact) };
+    let why = if counted < intact.len() { ", since all spot hosts count for one" } else { "" };
+    let shortage = match is_only_on_spot {
+        _ if !is_needed => None,
+        true => Some(format!("{file} is only on spot hosts")),
+        false => (counted < wanted).then(|| format!("{file} has {counted} of {wanted} copies{why}")),
+    };
+    FileCheck { intact: intact.len(), problems, shortage }
 }
 
 /// Has each host that holds all of a chunk's gradient log replay it from its own disk alone.
@@ -203,6 +222,10 @@ async fn check_logs(saved: &SavedStep, found: &mut Verification) {
             let replay =
                 saved.leader.term.files.replay(peer, &encoded_job, vec![source.only_from(peer)], None);
             problems.extend(match unless_gone(saved, peer, replay).await {
+                // It has moved, or the count of copies shows that it is missing.
+                Some(Err(FileError::Refused(_, BlobStoreError::Absent))) => {
+                    saved.read(&source, manifest.step).await.err().map(|error| error.to_string())
+                }
                 Some(outcome) => outcome.err().map(|error| format!("{what}: {error}")),
                 None => Some(lost_meanwhile(peer)),
             });
