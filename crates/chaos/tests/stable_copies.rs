@@ -1,6 +1,8 @@
 //! Which of a file's copies lie on stable hosts: never too few, and never so many that the job has no room.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
@@ -262,12 +264,11 @@ fn a_job_goes_on_in_the_admitted_room_however_often_all_spot_hosts_are_lost() {
 }
 
 #[test]
-#[should_panic(expected = "it stood")]
 fn a_job_without_a_log_goes_on_in_the_admitted_room() {
     on_the_admitted_room(&[WHOLE], |cluster| {
         lose_all_spot_hosts_five_times(cluster);
         let generations = cluster.job("job").unwrap().generation;
-        assert!(generations <= 20, "it stood still for {generations} restarts");
+        assert!(generations <= 20, "it took {generations} generations");
     });
 }
 
@@ -291,7 +292,7 @@ fn a_job_that_was_paused_and_stored_whole_goes_on_in_the_admitted_room() {
 fn a_reader_keeps_no_job_from_its_room_and_finds_the_files_that_have_moved() {
     on_a_job([3, 5], 2, &[&LARGE_FROZEN_WEIGHTS[..], &["min_hosts=5"]].concat(), |cluster| {
         let open = async |leader: Leader| leader.open(&"job".parse().unwrap(), None).await;
-        let reader = std::sync::Arc::new(cluster.ask(10_000, open).unwrap());
+        let reader = Arc::new(cluster.ask(10_000, open).unwrap());
         fill_the_stable_disks_with_second_copies(cluster);
         assert_saves_each_step_in_time(cluster, 6);
         let read = move |_| {
@@ -376,13 +377,82 @@ fn a_copy_that_is_known_to_be_damaged_lets_no_host_leave() {
     });
 }
 
+fn rot_shards(cluster: &mut Scripted<'_>, host: Node) {
+    let mut files = cluster.files(host);
+    for (_, bytes) in files.iter_mut().filter(|(name, _)| name.ends_with(".shard")) {
+        *bytes = Vec::from_iter(bytes.iter().map(|byte| !byte)).into();
+    }
+    cluster.replace_files(host, files);
+}
+
 #[test]
 fn a_copy_whose_damage_nobody_has_found_lets_no_host_leave() {
+    assert_hands_over_the_only_good_copies(|cluster, _, partner| rot_shards(cluster, partner));
+}
+
+#[test]
+fn nor_does_one_that_cannot_be_reread_within_the_notice() {
     assert_hands_over_the_only_good_copies(|cluster, _, partner| {
-        let mut files = cluster.files(partner);
-        for (_, bytes) in files.iter_mut().filter(|(name, _)| name.ends_with(".shard")) {
-            *bytes = Vec::from_iter(bytes.iter().map(|byte| !byte)).into();
-        }
-        cluster.replace_files(partner, files);
+        rot_shards(cluster, partner);
+        assert!(cluster.set_ailing(partner, Ailment::HungReads, true));
+    });
+}
+
+/// Swaps the shards of the two hosts that have a paused job with those of the two that do not.
+fn move_every_shard(cluster: &mut Scripted<'_>) {
+    let disks = [0, 1, 2, 3].map(|host| cluster.files(host));
+    let (having, lacking): (Vec<Node>, Vec<Node>) =
+        (0..4).partition(|&host| disks[host].keys().any(|name| name.ends_with(".shard")));
+    assert_eq!(having.len(), 2);
+    for (from, to) in having.into_iter().zip(lacking) {
+        let (shards, rest): (Files, Files) =
+            disks[from].clone().into_iter().partition(|(name, _)| name.ends_with(".shard"));
+        cluster.replace_files(to, disks[to].clone().into_iter().chain(shards).collect());
+        cluster.replace_files(from, rest);
+    }
+}
+
+/// Runs `script` on a paused job, once for each of several times. Each request of the leader takes 100 ms.
+fn at_each_stage_of_a_request(script: impl Fn(&mut Scripted<'_>, u64)) {
+    for after_ms in [150, 250, 350, 450] {
+        let mut scenario = Scenario { hosts_wanted: 2, snapshot_every: Some(4), ..Scenario::clean(0) };
+        (scenario.layout.host_count, scenario.layout.copies) = (4, 2);
+        Simulator::new().unwrap().run_script(1, &scenario, &["save.keep_every=0"], |cluster| {
+            cluster.wait_until("it saves", |it| it.committed_step() >= Some(6));
+            assert!(cluster.order(Order::Pause, 25_000));
+            cluster.wait(12_000);
+            (0..4)
+                .for_each(|host| _ = cluster.set_ailing(host, Ailment::DelayedLink { delay_ms: 100 }, true));
+            script(cluster, after_ms);
+        });
+    }
+}
+
+#[test]
+fn verify_finds_the_copies_that_move_while_it_runs() {
+    at_each_stage_of_a_request(|cluster, after_ms| {
+        let attempts = Arc::new(AtomicUsize::new(0));
+        let counted = attempts.clone();
+        let found = cluster.begin_request(move |leader: Leader| {
+            counted.fetch_add(1, Relaxed);
+            async move { leader.verify(&"job".parse().unwrap()).await }
+        });
+        cluster.poll_until("it begins", 1, |_| attempts.load(Relaxed) > 0);
+        cluster.wait(after_ms);
+        move_every_shard(cluster);
+        cluster.poll_until("it answers", 1, |_| found.lock().is_some());
+        assert_eq!(found.lock().take().unwrap().problems, [""; 0], "after {after_ms} ms");
+        assert_eq!(attempts.load(Relaxed), 1, "after {after_ms} ms");
+    });
+}
+
+#[test]
+fn so_does_a_fork() {
+    at_each_stage_of_a_request(|cluster, after_ms| {
+        let attempts = cluster.fork(("job", None), "fork", &[], |cluster| {
+            cluster.wait(after_ms);
+            move_every_shard(cluster);
+        });
+        assert_eq!(attempts, 1, "after {after_ms} ms");
     });
 }

@@ -15,3 +15,13 @@ That shifted the timing of `a_join_discards_nothing_of_a_step_that_is_overdue`, 
 **Test.** `a_copy_whose_damage_nobody_has_found_lets_no_host_leave` in `crates/chaos/tests/stable_copies.rs`.
 
 **Cost and limit.** A stable host's restart takes up to 10 s longer, and one more inventory. What cannot be reread in that time still counts unread. Losing it takes two faults of one file's two holders, which `save.copies = 2` never covered. `drain` a host whose disk will not return.
+
+## Closing that limit
+
+With a partner whose reads hang, the same scene still lost the step. Now no deadline lets a stable host go while a copy that it leaves alone is unconfirmed. The partner rereads without a limit, and the leaver sends its own copy of what
+the partner's mean pace will not reach within half of the notice. A copy that was seen to arrive needs no rereading, since its receiver has checked the hash.
+
+Our first version sent everything once the partner was late. Both then worked on the same first files, and the sending added nothing unless the reads hung.
+
+**Cost.** A stable host with more than its partners can reread takes its whole notice to restart, and makes copies that are surplus afterwards. The tests are `nor_does_one_that_cannot_be_reread_within_the_notice`, which fails without this,
+and `a_leaver_sends_only_what_its_partner_will_not_have_reread_in_time`.

@@ -31,5 +31,20 @@ By calculation the figure was also short by one save's snapshots: a generation t
 - Admission asks for an eighth of the state more if there is a log, which is under 5% of its figure.
 - Tight disks get more and smaller files.
 - The first save after a loss of all spot hosts may still meet a disk that second copies have filled, which costs a restart or a few.
-- A job without a log holds three whole steps, so it has no slack in the admitted room. On 1.11 times that, the simulator's job restarted about 20 times in five losses, and in another run stood for 121 s, since the wait for a retry doubles and is never reset. That is open: `a_job_without_a_log_goes_on_in_the_admitted_room`. Resetting it at a saved step, and admitting a fourth step, have not been tried.
-- A `verify` or a fork that runs while a job's state moves off full disks may miss a copy, and must be repeated.
+- A job without a log holds three whole steps, so it has no slack in the admitted room. On 1.11 times that, the simulator's job restarted about 20 times in five losses, and in another run stood for 121 s, since the wait for a retry doubles and is never reset. The next section has the fix.
+- A `verify` or a fork could miss a copy that was moving, which [was fixed later](a-reader-missed-a-moving-copy.md).
+
+## A job without a log
+
+Its next save begins before the oldest of its three steps has been removed, so admission now asks for a fourth. The wait of a job that has no hosts is now its own, and begins anew at 15 s once a step has been saved.
+Resetting each disk's wait would have been wrong, since that also keeps a job which runs well from restarting for a disk that is too small.
+
+| In `a_job_without_a_log_goes_on_in_the_admitted_room` | Generations, of at most 20 |
+|---|---|
+| Neither | 36 |
+| The new wait | 33 |
+| A fourth step | 12 |
+| Both | 12 |
+
+These are one run each, and the job stood for 30 s in none. So the room is the fix, and that test's disks grow with it, since they are a share of what is admitted. The wait serves the jobs that were admitted earlier, and has a test of its own.
+**Cost.** Admission asks for up to a third more for such a job.

@@ -118,6 +118,6 @@ fn a_job_is_refused_with_the_number_of_stable_hosts_that_it_needs() {
 
     let refused = workspace.try_run("submit job.toml --dir pool --set model.experts=1024");
     assert_eq!(refused.status, Some(2), "{}", refused.stderr);
-    assert!(refused.stderr.contains("It needs 5 stable hosts"), "{}", refused.stderr);
+    assert!(refused.stderr.contains("It needs 7 stable hosts"), "{}", refused.stderr);
     assert_eq!(digests(&workspace.run("submit job.toml --dir pool")), workspace.solo_digests(""));
 }

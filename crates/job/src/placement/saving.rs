@@ -47,8 +47,9 @@ pub fn stable_disk_bytes(job: &Job) -> u64 {
     let (spec, plan) = (&job.spec, SavePlan::on_spot_hosts(job, 1));
     let kept_bytes =
         plan.state_bytes.saturating_mul(spec.steps.checked_div(spec.save.keep_every).unwrap_or(0));
-    // A generation that goes on from whole forms saves twice before the log that they stand for is given up.
-    let resumed_bytes = if plan.has_log() { plan.state_bytes / plan.snapshot_every } else { 0 };
+    // A generation that goes on from whole forms saves twice before the log that they stand for is given up. Without a log,
+    // a save begins before the oldest of three whole steps has been removed.
+    let resumed_bytes = plan.state_bytes / plan.snapshot_every;
     let copy_bytes = (plan.held_bytes() + resumed_bytes + plan.frozen_bytes)
         .saturating_add(kept_bytes)
         .saturating_add(spec.history_disk_bytes(1));

@@ -23,6 +23,9 @@ const LEFT_OUT_FOR_MIN: Duration = Duration::from_secs(3);
 /// for its sake doubles each time that it is full, up to about an hour.
 const RETRIED_AFTER: Duration = Duration::from_secs(30);
 const DOUBLINGS_MAX: u32 = 7;
+/// A job without hosts loses nothing by a try. Its wait doubles too, but begins anew once it has saved a step.
+const STANDS_FOR: Duration = Duration::from_secs(15);
+const STANDSTILL_DOUBLINGS_MAX: u32 = DOUBLINGS_MAX + 1;
 /// A disk is tight if its free space is less than its part of so many saves.
 const SAVES_ON_AN_AMPLE_DISK: u64 = 8;
 
@@ -32,6 +35,8 @@ pub(crate) struct FullDisks {
     shortages: BTreeMap<HostId, Shortage>,
     /// For each disk that has been full: how many generations that has ended, and when it is worth another.
     retries: BTreeMap<HostId, (u32, Instant)>,
+    /// The saved step when a disk was last full, how many generations that has ended since, and when a job without hosts tries again.
+    standstill: Option<(u64, u32, Instant)>,
     /// Whether the hosts that no job has would be enough for it, if only they had room.
     pub keep_it_from_idle_hosts: bool,
 }
@@ -62,6 +67,13 @@ pub(crate) fn leave_out(state: &mut State, job: &JobId, faults: &[(HostId, Fault
             state.order([Order::Repair]);
             full.insert(host);
         }
+    }
+    if !full.is_empty() {
+        let JobEntry { record, live } = state.job(job);
+        let earlier = live.full_disks.standstill.filter(|(step, ..)| *step == record.saved_step());
+        let times = earlier.map_or(0, |(_, times, _)| times).min(STANDSTILL_DOUBLINGS_MAX);
+        let retry_at = Instant::now() + STANDS_FOR * (1 << times);
+        live.full_disks.standstill = Some((record.saved_step(), times + 1, retry_at));
     }
     for host in full {
         let retries = &mut state.job(job).live.full_disks.retries;
@@ -106,7 +118,7 @@ impl FullDisks {
     ) {
         self.shortages.retain(|id, _| hosts.contains_key(id));
         let may_return = |(id, shortage): &(&HostId, &Shortage)| {
-            stands && !self.was_recently_full(id, now)
+            stands && self.standstill.is_none_or(|(.., retry_at)| now >= retry_at)
                 || hosts[*id].free_bytes >= Some(shortage.free_bytes_needed)
                     && shortage.since.elapsed() >= LEFT_OUT_FOR_MIN
         };
@@ -157,5 +169,32 @@ impl FullDisks {
         };
         let remedy = "add a host, or `trimtab delete` jobs that have ended, and it goes on by itself";
         self.reasons().next().map(|(_, why)| format!("it waits for disk space: {why}{others}; {remedy}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::tests::record_at;
+    use crate::state::tests::pool;
+
+    /// For how many seconds a job without hosts stands, once a disk has been full after its saved `step`.
+    fn seconds_stood(state: &mut State, step: u64) -> u64 {
+        let (job, host): (JobId, HostId) = ("j".parse().unwrap(), "a".parse().unwrap());
+        state.job(&job).record = record_at(step);
+        let fault = Fault::DiskFull { host: host.clone(), free_bytes_needed: 1, why: String::new() };
+        leave_out(state, &job, &[(host.clone(), fault)]);
+        let (full_disks, now) = (&mut state.jobs.get_mut(&job).unwrap().live.full_disks, Instant::now());
+        let has_returned = |seconds: &u64| {
+            full_disks.review(&state.hosts, true, step, now + Duration::from_secs(*seconds));
+            !full_disks.has(&host)
+        };
+        (0..).find(has_returned).unwrap()
+    }
+
+    #[test]
+    fn the_wait_of_a_job_without_hosts_begins_anew_once_it_has_saved_a_step() {
+        let state = &mut pool();
+        assert_eq!([7, 7, 7, 8, 9].map(|step| seconds_stood(state, step)), [15, 30, 60, 15, 15]);
     }
 }
