@@ -154,9 +154,26 @@ fn nor_does_a_notice_that_outlasts_such_a_step() {
     assert_eq!(waste, Waste::default());
 }
 
+/// The stall ends with the first host that gets on, while another's thread is still taken.
+#[test]
+fn nor_does_one_that_outlasts_the_slowest_hosts_task() {
+    for seed in [1, 4] {
+        let waste = waste_of(seed, 1, |cluster| {
+            await_a_stall_of(cluster, 4, 400);
+            assert!(cluster.take_back(3, 300_000));
+            await_hosts(cluster, "h0 h1 h2 h4");
+        });
+        assert_eq!(waste, Waste::default(), "seed {seed}");
+    }
+}
+
 /// Has the first so many `hosts` take long alike over one part of a step.
 fn await_a_stall(cluster: &mut Scripted<'_>, hosts: usize) {
-    let ailment = Ailment::SlowProcessor { times: 200 };
+    await_a_stall_of(cluster, hosts, 200);
+}
+
+fn await_a_stall_of(cluster: &mut Scripted<'_>, hosts: usize, times: u64) {
+    let ailment = Ailment::SlowProcessor { times };
     (0..hosts).for_each(|host| _ = cluster.set_ailing(host, ailment, true));
     cluster.wait_until("it stalls", |it| it.job("job").unwrap().state == JobState::Stalled);
     (0..hosts).for_each(|host| _ = cluster.set_ailing(host, ailment, false));

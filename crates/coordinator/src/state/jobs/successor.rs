@@ -49,6 +49,8 @@ pub(crate) struct Successor {
     /// The session of each host of either generation.
     pub sessions: BTreeMap<HostId, u64>,
     asked_at: Instant,
+    /// Its hosts' time to get ready counts from then, or from when a stall last kept them busy.
+    awaited_since: Instant,
     asked_after_step: u64,
     incumbents: Readiness,
     newcomers: Readiness,
@@ -120,22 +122,23 @@ impl JobEntry {
 impl State {
     /// Takes the job's hand-over a step further, toward the sorted hosts that are `ready`.
     pub(super) fn steer_successor(&mut self, job: &JobId, ready: &[HostId], now: Instant) {
+        let live = &mut self.job(job).live;
+        // A host's threads may be taken by the overdue step, which has deadlines of its own.
+        if let Some(successor) = live.successor.as_mut().filter(|it| !it.incumbents.awaited.is_empty())
+            && live.health.stall.is_some()
+        {
+            successor.awaited_since = now;
+        }
         let JobEntry { record, live } = &self.jobs[job];
         let is_settled = live.wind_down.last_step.is_some() || live.wind_down.generation.is_none();
         if let Some(successor) = &live.successor {
             let is_usable = |id| live.grant.binary_search(id).is_ok() || ready.binary_search(id).is_ok();
             let patience = if record.submission.job.runs_code() { PREPARING_CODE_MAX } else { PREPARING_MAX };
-            // A host's threads may be taken by the overdue step, which has deadlines of its own.
-            let are_busy = live.health.stall.is_some() && !successor.incumbents.awaited.is_empty();
             // A slow step that advances is no stall, and a join can wait until it is saved.
             let can_wait = live.leaving.is_empty()
                 && record.submission.job.spec.save.every == 1
                 && record.saved_step() == successor.asked_after_step;
-            if successor.is_awaited()
-                && !is_settled
-                && !are_busy
-                && !can_wait
-                && now >= successor.asked_at + patience
+            if successor.is_awaited() && !is_settled && !can_wait && now >= successor.awaited_since + patience
             {
                 self.give_up_successor(job, "its hosts are not ready in time");
             } else if !self.lost_sessions(&successor.sessions).is_empty()
@@ -214,6 +217,7 @@ impl State {
             role,
             sessions: sessions.clone(),
             asked_at: Instant::now(),
+            awaited_since: Instant::now(),
             asked_after_step: self.jobs[job].record.saved_step(),
             incumbents: Readiness { awaited: incumbents, ..Readiness::default() },
             newcomers: Readiness { awaited: newcomers, ..Readiness::default() },
