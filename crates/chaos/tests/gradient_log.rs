@@ -182,9 +182,12 @@ fn the_first_step_after_a_loss_has_all_its_copies_and_most_logs_go_on() {
 }
 
 /// A chunk travels once for each further disk that gets it. The job has eight hosts, of which the first three are stable.
+/// It is among the known issues. What must hold already has other messages, and is checked for all seeds first.
 #[test]
-fn the_chunks_that_a_leaver_did_not_hold_stay_on_their_disks() {
+#[should_panic(expected = "the leaver's chunks travelled again")]
+fn replacing_a_host_sends_only_its_own_copies_and_each_of_them_once() {
     const LEAVER: usize = 4;
+    let mut repeats = Vec::new();
     for seed in 0..4 {
         let mut scenario =
             Scenario { hosts_wanted: 8, spot_hosts: 6, snapshot_every: Some(4), ..Scenario::clean(0) };
@@ -194,8 +197,9 @@ fn the_chunks_that_a_leaver_did_not_hold_stay_on_their_disks() {
         SIMULATOR.run_script(seed, &scenario, &settings, |cluster| {
             cluster.answers_while_computing = true;
             save_more(cluster, 8);
-            // The first notice finds a spare. After the second, a few chunks may leave a host that now has more than its share.
-            for (leaver, journeys_max) in [(LEAVER, 0), (LEAVER + 1, 8)] {
+            // The first notice finds a spare. After the second, a chunk may go both to a new owner and to a new partner,
+            // and a few others may leave a host that now has more than its share.
+            for (leaver, journeys_max, others_max) in [(LEAVER, 1, 0), (LEAVER + 1, 2, 8)] {
                 let experts = |it: &Scripted<'_>| chunks_and_holders(it).into_iter().take(64).map(|it| it.1);
                 let before = Vec::from_iter(experts(cluster));
                 let mut ever = before.clone();
@@ -205,13 +209,22 @@ fn the_chunks_that_a_leaver_did_not_hold_stay_on_their_disks() {
                     ever.iter_mut().zip(experts(cluster)).for_each(|(ever, now)| ever.extend(now));
                 }
                 assert!(cluster.has_exited(leaver));
-                let others = before.iter().zip(&ever).filter(|(before, _)| !before.contains(&leaver));
-                let journeys: usize = others.map(|(before, ever)| ever.len() - before.len()).sum();
-                assert!(journeys <= journeys_max, "seed {seed}, without {leaver}: {journeys}");
+                let journeys = |was_held: bool| {
+                    let chunks = before.iter().zip(&ever).filter(|it| it.0.contains(&leaver) == was_held);
+                    Vec::from_iter(chunks.map(|(before, ever)| ever.len() - before.len()))
+                };
+                let (held, others) = (journeys(true), journeys(false));
+                assert!(!held.contains(&0), "seed {seed}: {held:?}");
+                assert!(
+                    others.iter().sum::<usize>() <= others_max,
+                    "seed {seed}, without {leaver}: {others:?}"
+                );
+                repeats.extend(held.iter().any(|&it| it > journeys_max).then_some((seed, held)));
             }
             cluster.verify("job");
         });
     }
+    assert!(repeats.is_empty(), "the leaver's chunks travelled again: {repeats:?}");
 }
 
 /// Hosts 0 and 2 keep each other's copies, and could read nothing. With so many microbatches a step takes longer than a
