@@ -26,8 +26,9 @@ use crate::record::{JobRecord, Saved, Submission};
 use crate::state::Event;
 use crate::state::register::Change;
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::jobs::{lasting, records};
+use crate::tasks::jobs::records;
 use crate::tasks::register;
+use crate::tasks::repair::ensure;
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);
@@ -267,7 +268,7 @@ impl Leader {
         }
         let files = Vec::from_iter(files.into_iter().filter(|file| !lost.contains(file)));
         let completed =
-            lasting::complete_copies(&self.term, &inventory, &name.job, &files, (copies, racks)).await;
+            ensure::complete_copies(&self.term, &inventory, &name.job, &files, (copies, racks)).await;
         completed.map(drop).map_err(|(file, stored)| match stored >= copies && racks > 1 {
             true => LeaderError::Unavailable(format!(
                 "{file} needs copies in {racks} racks (save.min_racks), one of them on a stable host; start a host in another rack"

@@ -31,8 +31,8 @@ use crate::store::{POLL, TermStore};
 use crate::tasks::election::{self, Tenure};
 use crate::tasks::health::{self, links};
 use crate::tasks::jobs::{driver, hung_data, hung_disks, planning};
-use crate::tasks::membership::hand_over;
 use crate::tasks::repair::copier::{self, Copier};
+use crate::tasks::repair::hand_over;
 use crate::tasks::repair::log_copies::LogCopies;
 
 pub(crate) struct Term {

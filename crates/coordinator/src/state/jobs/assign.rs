@@ -17,7 +17,7 @@ use crate::record::JobRecord;
 use crate::state::jobs::generation::Plan;
 use crate::state::jobs::partners::{Log, as_safe_as, copysets_of_chunks};
 use crate::state::jobs::stable_room;
-use crate::state::repair::disks::{Disk, Disks};
+use trimtab_replication::disks::{Disk, Disks};
 
 /// The copies of the saved step that repair is about to make.
 #[derive(Default)]

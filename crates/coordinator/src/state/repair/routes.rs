@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use trimtab_checkpoint::saved::Shard;
 
 use crate::inventory::Inventory;
-use crate::state::repair::disks::Disks;
+use trimtab_replication::disks::Disks;
 
 /// A receiver gets this much before the next one gets any. It passes a link in a fraction of a second.
 const BYTES_PER_TURN: u64 = 32 << 20;

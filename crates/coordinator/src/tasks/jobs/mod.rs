@@ -9,7 +9,6 @@ pub(crate) mod fence;
 pub(crate) mod handover;
 pub(crate) mod hung_data;
 pub(crate) mod hung_disks;
-pub(crate) mod lasting;
 pub(crate) mod loadable;
 pub(crate) mod planning;
 pub(crate) mod records;

@@ -27,13 +27,13 @@ use crate::state::jobs::assign::Restored;
 use crate::state::jobs::hung_disks;
 use crate::state::register::Change;
 use crate::state::{Event, JobEntry, State, lacked};
-use crate::tasks::jobs::lasting::complete_copies;
 use crate::tasks::jobs::loadable::{
     describe_file, loadable, prefer_whole_forms, read_manifest, with_every_chunk,
 };
 use crate::tasks::jobs::records;
 use crate::tasks::jobs::submissions::{adopt_submission, restate_lost_order};
 use crate::tasks::register::witness;
+use crate::tasks::repair::ensure::complete_copies;
 use crate::tasks::term::Term;
 
 const FRUITLESS_REMOVALS_MAX: usize = 8;

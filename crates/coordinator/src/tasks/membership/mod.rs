@@ -7,12 +7,6 @@
 //! - The store records only which stable hosts exist, which are draining and by what order, and which are forgotten while the register
 //!   still lists them. Its record ends with the term that wrote it, so no earlier leader's swap can follow an order.
 
-pub(crate) mod hand_over;
-mod last_copies;
-mod pace;
-mod rereads;
-mod transfers;
-
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;

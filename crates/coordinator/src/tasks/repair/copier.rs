@@ -20,11 +20,11 @@ use trimtab_protocol::GenerationId;
 
 use crate::inventory::{Inventory, Preferences};
 use crate::state::Event;
-use crate::state::repair::queue::{Rank, Repair, RepairQueue, Running, Urgency};
 use crate::state::repair::routes::Route;
 use crate::state::repair::shortages::Progress;
 use crate::tasks::repair::whole_forms::WholeForm;
 use crate::tasks::term::Term;
+use trimtab_replication::queue::{Rank, Repair, RepairQueue, Running, Urgency};
 
 const RELEASE_POLL: Duration = Duration::from_millis(100);
 

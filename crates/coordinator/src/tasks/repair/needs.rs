@@ -10,7 +10,7 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard};
 
 use crate::record::{DesiredState, JobRecord};
-use crate::state::repair::queue::Urgency;
+use trimtab_replication::queue::Urgency;
 
 /// The saved step's manifest and then those of the earlier steps that stay; `None` where unreadable.
 pub(crate) type Manifests = Vec<(FileId, Option<Arc<Manifest>>)>;

@@ -14,13 +14,13 @@ use trimtab_job::placement::SavePlan;
 
 use crate::inventory::{Inventory, link_key};
 use crate::state::jobs::assign::{PlannedCopies, Restored};
-use crate::state::repair::queue::{Rank, Repair, Urgency};
 use crate::state::repair::routes::{Route, Router, bundles};
 use crate::state::repair::shortages::Progress;
 use crate::state::{Event, JobEntry};
 use crate::tasks::repair::copier::{Action, Name, Work};
 use crate::tasks::repair::needs::{self, Wanted};
 use crate::tasks::term::Term;
+use trimtab_replication::queue::{Rank, Repair, Urgency};
 
 /// A file that should have so many copies.
 pub(super) struct Want<'a> {

@@ -1,5 +1,5 @@
 //! Moves closed history to emptier disks and spare copies off crowded stable ones, and removes the surplus copies of all
-//! lasting files, as [`crate::repair::spread_plan`] decides.
+//! lasting files, as [`plan`] decides.
 //!
 //! Invariants:
 //! - A copy is removed only after `save.copies` other hosts have each reread theirs.
@@ -21,13 +21,13 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 use crate::state::JobEntry;
-use crate::state::repair::disks::{Disk, Disks};
-use crate::state::repair::queue::Urgency;
 use crate::state::repair::routes::bundles;
 use crate::tasks::repair::job::JobRepair;
 use crate::tasks::repair::needs::Wanted;
-use crate::tasks::repair::spread_plan::{Content, Move, plan};
 use crate::tasks::term::Term;
+use trimtab_replication::disks::{Disk, Disks};
+use trimtab_replication::moves::{Content, Move, plan};
+use trimtab_replication::queue::Urgency;
 
 /// Training needs the links too, and the next pass should come soon.
 const BYTES_PER_PASS: u64 = 128 << 20;

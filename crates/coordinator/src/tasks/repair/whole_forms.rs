@@ -13,11 +13,11 @@ use trimtab_checkpoint::files::{DiskLimit, FileId, Source};
 use trimtab_protocol::replay::encode_job;
 
 use crate::inventory::Inventory;
-use crate::state::repair::queue::{Rank, Repair, Urgency};
 use crate::state::repair::routes::Route;
 use crate::tasks::repair::copier::{Action, Outcome, Work};
 use crate::tasks::repair::job::{JobFiles, LoggedStep};
 use crate::tasks::term::Term;
+use trimtab_replication::queue::{Rank, Repair, Urgency};
 
 /// One that lacks copies.
 pub(super) struct WholeForm {

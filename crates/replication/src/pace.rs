@@ -12,7 +12,7 @@ const UNJUDGED_MIN: Duration = Duration::from_secs(1);
 const UNJUDGED_DIVISOR: u32 = 16;
 
 /// What one host has to send, and by when.
-pub(super) struct Pace {
+pub struct Pace {
     began_at: Instant,
     due_at: Instant,
     due_bytes: u64,

@@ -30,7 +30,7 @@ const OUTCOMES_KEPT_FOR: Duration = Duration::from_secs(120);
 
 /// What a file is needed for, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Urgency {
+pub enum Urgency {
     /// The job cannot go on without it.
     NewestStep,
     EarlierStep,
@@ -43,7 +43,7 @@ pub(crate) enum Urgency {
 
 /// The lowest goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Rank {
+pub struct Rank {
     /// Whether the file is only to be placed more safely, or has a damaged copy besides.
     pub has_its_copies: bool,
     pub urgency: Urgency,
@@ -52,7 +52,7 @@ pub(crate) struct Rank {
 }
 
 /// One content that is to get further copies.
-pub(crate) struct Repair<Work> {
+pub struct Repair<Work> {
     /// Its names. It counts toward the job of the first.
     pub files: Vec<FileId>,
     pub rank: Rank,
@@ -68,7 +68,7 @@ pub(crate) struct Repair<Work> {
 type Turn = (u32, Rank, u64);
 
 /// A repair that has begun, and must be given to [`RepairQueue::end`].
-pub(crate) struct Running<Work> {
+pub struct Running<Work> {
     pub repair: Repair<Work>,
     turn: Turn,
 }
@@ -89,7 +89,7 @@ struct Destination {
     ended_at: Option<Instant>,
 }
 
-pub(crate) struct RepairQueue<Work> {
+pub struct RepairQueue<Work> {
     waiting: BTreeMap<Option<HostId>, BTreeMap<Turn, Repair<Work>>>,
     serial: u64,
     jobs: BTreeMap<JobId, JobQueue>,

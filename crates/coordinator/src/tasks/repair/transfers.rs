@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::FileId;
 
-use crate::tasks::membership::last_copies::{Age, Risk, urgency};
+use crate::tasks::repair::last_copies::{Age, Risk, urgency};
 
 const COPIES_AT_ONCE_PER_HOST: usize = 8;
 const LAG_MIN: Duration = Duration::from_secs(1);
@@ -237,7 +237,7 @@ mod tests {
     use trimtab_checkpoint::files::{File, Kind};
 
     use super::*;
-    use crate::tasks::membership::pace::Pace;
+    use trimtab_replication::pace::Pace;
 
     fn last_copy(step: u64, bytes: usize, senders: &[&HostId]) -> Parcel {
         Parcel {

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 
 use trimtab_checkpoint::saved::copysets;
 
-use crate::state::repair::disks::{Disk, Disks};
+use crate::disks::{Disk, Disks};
 
 /// A move must leave its target's load this far below the source's, or the shards that come and go would push history about.
 const LOAD_RATIO_MIN: f64 = 1.1;
@@ -23,7 +23,7 @@ const LOAD_RATIO_MIN: f64 = 1.1;
 const MOVES_MAX: usize = 4096;
 
 /// The content of a file, which forks may share.
-pub(crate) struct Content {
+pub struct Content {
     pub bytes: u64,
     /// The disks with an intact copy.
     pub holders: Vec<usize>,
@@ -37,7 +37,7 @@ pub(crate) struct Content {
 }
 
 #[derive(Debug, PartialEq)]
-pub(crate) struct Move {
+pub struct Move {
     pub content: usize,
     pub from: usize,
     /// `None` if the copy is one too many.
@@ -54,7 +54,7 @@ fn load(disk: &Disk<'_>, history_bytes: u64, bytes: u64) -> f64 {
 
 /// Moves that copy little more than `bytes_max` in all, beside those that make room on crowded disks. Each disk has so many
 /// `history_bytes`.
-pub(crate) fn plan(
+pub fn plan(
     mut disks: Disks<'_>,
     mut history_bytes: Vec<u64>,
     contents: &[Content],

@@ -11,16 +11,16 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::FileId;
 
-use crate::tasks::membership::pace::Pace;
+use crate::pace::Pace;
 
 /// Rereading should take one part in so many of the time that is left. The rest is for the copies that it shows to be needed.
 const REREADING_DIVISOR: u32 = 3;
 
 /// A file on one host.
-pub(super) type Copy = (HostId, FileId);
+pub type Copy = (HostId, FileId);
 
 #[derive(Default)]
-pub(super) struct Rereads {
+pub struct Rereads {
     pub confirmed: BTreeSet<Copy>,
     holders: BTreeMap<HostId, Holder>,
     /// Each host reads one file at a time.

@@ -23,11 +23,11 @@ use trimtab_checkpoint::files::{FileId, Peer};
 use crate::inventory::{FailedRoutes, HostInventory, Inventory, Preferences, TIMEOUT, link_key};
 use crate::state::{Event, Leaver};
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::membership::last_copies::{Age, AtRisk, Newest, Risk, at_risk, prioritize, receivers};
-use crate::tasks::membership::pace::Pace;
-use crate::tasks::membership::rereads::{Copy, Rereads};
-use crate::tasks::membership::transfers::{Parcel, Routes, Transfer, Transfers};
+use crate::tasks::repair::last_copies::{Age, AtRisk, Newest, Risk, at_risk, prioritize, receivers};
+use crate::tasks::repair::transfers::{Parcel, Routes, Transfer, Transfers};
 use crate::tasks::term::Term;
+use trimtab_replication::pace::Pace;
+use trimtab_replication::rereads::{Copy, Rereads};
 
 const MANIFESTS_AT_ONCE: usize = 16;
 /// Manifests only decide the order.

@@ -15,7 +15,7 @@ const STABLE_HOSTS_PER_SPOT_HOST_MAX: usize = 2;
 
 /// One host's disk.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Disk<'a> {
+pub struct Disk<'a> {
     pub site: Site<'a>,
     /// Whether it may be given a copy.
     pub is_open: bool,
@@ -33,7 +33,7 @@ impl Disk<'_> {
 }
 
 /// Some hosts' disks, as they will be once a plan has been carried out.
-pub(crate) struct Disks<'a> {
+pub struct Disks<'a> {
     pub all: Vec<Disk<'a>>,
     open_spot_disks: Vec<usize>,
     has_many_spot_disks: bool,
