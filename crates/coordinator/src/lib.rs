@@ -58,5 +58,5 @@ pub use state::health::progress::Computing;
 pub use state::jobs::assign::host_shapes;
 pub use state::jobs::output::MODEL_OUTPUT;
 pub use state::register::Account;
-pub use state::repair::shortages::Shortage;
+pub use state::shortages::Shortage;
 pub use tasks::register::note_restored_store;

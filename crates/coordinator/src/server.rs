@@ -110,10 +110,6 @@ async fn lead(
         let repair = async {
             config.platform.compute(async move { repairer.run().await }).await.map_err(|_| Deposed)?
         };
-        let copying = term.clone();
-        let copy = async {
-            config.platform.compute(async move { copier::run(&copying).await }).await.map_err(|_| Deposed)
-        };
         register::publish(&term).await?;
         term.handle(Event::TakeOver {
             data_roots: &config.data_roots,
@@ -121,8 +117,9 @@ async fn lead(
         });
         let restores = sweep::await_restores(&term).map(Ok);
         role.send_replace(Role::Leading(Leader::new(term.clone())));
-        futures::try_join!(jobs::run(&term).map(Ok), restores, repair, copy, membership::remember(&term))
+        futures::try_join!(jobs::run(&term).map(Ok), restores, repair, membership::remember(&term))
     };
+    let copying = term.clone();
     tokio::select! {
         biased;
         () = term.over.cancelled() => {}
@@ -130,6 +127,7 @@ async fn lead(
         never = reach::count_hosts(&term, reach) => match never {},
         never = reach::call_hosts(&term, reach) => match never {},
         _ = upkeep::clear_lapses(&term) => {}
+        _ = config.platform.compute(async move { copier::run(&copying).await }) => {}
         _ = work => {}
     }
     Deposed

@@ -1,4 +1,4 @@
-//! Keeps the room on stable hosts for the copies that must lie there. No I/O.
+//! Keeps the room on stable hosts for the copies that must lie there.
 //!
 //! Admission counts only those. A file's last copy may lie on either kind of host, but one on a stable host stays for good,
 //! and one on a spot host is placed again when that goes. Left to chance, they would all end on the stable hosts.
@@ -16,9 +16,11 @@ const STABLE_HOSTS_PER_SPOT_HOST_MAX: usize = 2;
 /// One host's disk.
 #[derive(Clone, Copy, Debug)]
 pub struct Disk<'a> {
+    /// Where it is.
     pub site: Site<'a>,
     /// Whether it may be given a copy.
     pub is_open: bool,
+    /// What its files take.
     pub stored_bytes: u64,
     /// What it has free beyond its reserve.
     pub room_bytes: u64,
@@ -34,12 +36,14 @@ impl Disk<'_> {
 
 /// Some hosts' disks, as they will be once a plan has been carried out.
 pub struct Disks<'a> {
+    /// By host.
     pub all: Vec<Disk<'a>>,
     open_spot_disks: Vec<usize>,
     has_many_spot_disks: bool,
 }
 
 impl<'a> Disks<'a> {
+    /// As they are now.
     pub fn of(disks: impl IntoIterator<Item = Disk<'a>>) -> Self {
         let all = Vec::from_iter(disks);
         let (open_spot_disks, stable): (Vec<_>, Vec<_>) =
@@ -48,11 +52,13 @@ impl<'a> Disks<'a> {
         Self { all, open_spot_disks, has_many_spot_disks }
     }
 
+    /// Plans a copy.
     pub fn add(&mut self, disk: usize, bytes: u64) {
         let Disk { stored_bytes, room_bytes, .. } = &mut self.all[disk];
         (*stored_bytes, *room_bytes) = (stored_bytes.saturating_add(bytes), room_bytes.saturating_sub(bytes));
     }
 
+    /// Plans a removal.
     pub fn remove(&mut self, disk: usize, bytes: u64) {
         let Disk { stored_bytes, room_bytes, .. } = &mut self.all[disk];
         (*stored_bytes, *room_bytes) = (stored_bytes.saturating_sub(bytes), room_bytes.saturating_add(bytes));
@@ -65,14 +71,15 @@ impl<'a> Disks<'a> {
         !site.is_spot && !self.open_spot_disks.is_empty() && stored_bytes > room_bytes
     }
 
+    /// Whether it gets only the copies that no other could take.
+    pub(crate) fn is_spared(&self, disk: usize) -> bool {
+        if self.has_many_spot_disks { !self.all[disk].site.is_spot } else { self.is_crowded(disk) }
+    }
+
     /// Those of the `candidates` that a file which `holders` have should go to. The first are preferred, as far as the rules allow.
     pub fn targets(&self, holders: &[usize], candidates: &[usize], copies: usize) -> Vec<usize> {
-        let is_spared = |disk: usize| match self.has_many_spot_disks {
-            true => !self.all[disk].site.is_spot,
-            false => self.is_crowded(disk),
-        };
         let mut order = [holders, candidates].concat();
-        order[holders.len()..].sort_by_key(|&disk| is_spared(disk));
+        order[holders.len()..].sort_by_key(|&disk| self.is_spared(disk));
         self.targets_in_order(holders.len(), &order, copies)
     }
 

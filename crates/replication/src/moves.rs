@@ -1,4 +1,4 @@
-//! Decides which copies move to which disks, and which surplus copies go. No I/O.
+//! Decides which copies move to which disks, and which surplus copies go.
 //!
 //! Closed history moves to level the disks' loads. Other files only leave crowded stable disks, as [`Disks`] decides.
 //!
@@ -24,11 +24,13 @@ const MOVES_MAX: usize = 4096;
 
 /// The content of a file, which forks may share.
 pub struct Content {
+    /// Its length.
     pub bytes: u64,
     /// The disks with an intact copy.
     pub holders: Vec<usize>,
     /// Those of them on which a running generation counts.
     pub counted_on: Vec<usize>,
+    /// How many it should have.
     pub copies: usize,
     /// Only closed history counts toward a disk's load, and moves for that.
     pub is_closed_history: bool,
@@ -36,9 +38,12 @@ pub struct Content {
     pub bundle: Option<usize>,
 }
 
+/// One copy that leaves its disk.
 #[derive(Debug, PartialEq)]
 pub struct Move {
+    /// Its index.
     pub content: usize,
+    /// That disk.
     pub from: usize,
     /// `None` if the copy is one too many.
     pub to: Option<usize>,

@@ -1,6 +1,4 @@
-//! Judges whether a host sends its last copies of saved steps fast enough to share its link with jobs. No I/O.
-//!
-//! Invariant: a host shares its link only while its mean pace so far would do, so that pace is enough for the rest.
+//! Judges by its mean pace so far whether a host will have sent or read its files in time.
 
 use std::time::Duration;
 
@@ -11,28 +9,21 @@ const UNJUDGED_MIN: Duration = Duration::from_secs(1);
 /// Or one part in so many of the time, if that is more.
 const UNJUDGED_DIVISOR: u32 = 16;
 
-/// What one host has to send, and by when.
+/// The time that one host has for some work.
 pub struct Pace {
-    began_at: Instant,
-    due_at: Instant,
-    due_bytes: u64,
-    sent_before_bytes: u64,
+    /// When the work began.
+    pub began_at: Instant,
+    /// When it should have ended.
+    pub due_at: Instant,
 }
 
 impl Pace {
-    pub fn new(due_at: Instant, sent_before_bytes: u64) -> Self {
-        Self { began_at: Instant::now(), due_at, due_bytes: 0, sent_before_bytes }
-    }
-
-    /// An inventory shows so much left to send. That grows if a partner gets a notice too.
-    pub fn expect(&mut self, bytes: u64) {
-        self.due_bytes = self.due_bytes.max(bytes);
-    }
-
-    pub fn is_behind(&self, sent_bytes: u64) -> bool {
-        let (used, allowed) = (self.began_at.elapsed(), self.due_at - self.began_at);
-        used >= UNJUDGED_MIN.max(allowed / UNJUDGED_DIVISOR)
-            && sent_bytes.saturating_sub(self.sent_before_bytes) as f64 * allowed.as_secs_f64()
-                < self.due_bytes as f64 * used.as_secs_f64()
+    /// How many bytes it will have done when it is due. Until it can be judged, that is all.
+    pub fn reach_bytes(&self, done_bytes: u64, now: Instant) -> u64 {
+        let (used, allowed) = (now - self.began_at, self.due_at - self.began_at);
+        match used >= UNJUDGED_MIN.max(allowed / UNJUDGED_DIVISOR) {
+            true => (done_bytes as f64 * allowed.as_secs_f64() / used.as_secs_f64()) as u64,
+            false => u64::MAX,
+        }
     }
 }

@@ -117,3 +117,5 @@
 | [Readers](readers-without-a-gap-held-all-garbage.md) | Readers that followed each other without a gap held all of a job's garbage. |
 | [Unsynced leaver](a-notice-on-a-disk-that-cannot-sync.md) | A host whose disk could not sync left with the last content of its files. |
 | [Repeated copy](a-copy-was-repeated-as-it-arrived.md) | A hand-over repeated a copy that was about to arrive, and lost a job. |
+| [Just fit](a-notice-that-the-bytes-just-fit.md) | A notice that the state's bytes just fit lost the job. |
+| [Moving copies](a-reader-missed-a-moving-copy.md) | `verify` and forks missed the copies that moved while they ran. |

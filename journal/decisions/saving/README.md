@@ -3,6 +3,7 @@
 | Entry | Decision |
 |---|---|
 | [repair-at-once](repair-at-once.md) | All holders replace a lost copy at once, ahead of training, and hosts list only their changes. |
+| [one-reconciler](one-reconciler.md) | Repair, notices, drains, forks and imports share one rule, one plan and one queue. |
 | [repair-on-machines](repair-on-machines.md) | What that repair took on 16 machines that lost a disk each minute. |
 | [commit-and-recovery](commit-and-recovery.md) | A step commits with one compare-and-swap, and every fault starts a new generation. |
 | [gradient-log](gradient-log.md) | A large job saves gradients in most steps, and a recovery moves only what was lost. |

@@ -37,16 +37,6 @@ impl<'a> Spread<'a> {
         spread
     }
 
-    /// Whether the file outlasts the loss of every spot host.
-    pub fn survives_without_spot(&self) -> bool {
-        self.stable_hosts > 0
-    }
-
-    /// Whether the file has its copies, and as many on stable hosts as a pool that has so many `stable_hosts` owes it.
-    pub fn is_enough(&self, stable_hosts: usize) -> bool {
-        self.hosts >= self.copies && self.stable_hosts >= stable_copies_owed(self.copies, stable_hosts)
-    }
-
     /// Whether this is in no way less safe than `other`.
     pub fn covers(&self, other: &Self) -> bool {
         self.hosts >= other.hosts

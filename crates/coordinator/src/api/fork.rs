@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId};
@@ -36,6 +36,7 @@ use crate::inventory::Inventory;
 use crate::record::Submission;
 use crate::tasks::jobs::loadable::{check_computed_from, describe_file};
 use crate::tasks::jobs::records;
+use crate::tasks::repair::ensure::ensure;
 use crate::tasks::repair::whole_forms::replay_on_holders;
 
 const FILES_AT_ONCE: usize = 64;
@@ -335,14 +336,13 @@ impl Copier<'_> {
             stream::iter(again).buffered(FILES_AT_ONCE).count().await;
             after = term.inventory(Some(self.names.job)).await;
         }
-        let complete =
-            async |(old, new): &(FileId, FileId)| match after.replicate(new, None, self.copies).await {
-                holders if !after.are_too_few(&holders, self.copies) => Ok(()),
-                holders if holders.is_empty() => Err(self
-                    .saved
-                    .missing(old, &format!("part of step {} of job {}", self.names.step, old.job))),
-                holders => Err(too_few(holders.len(), self.copies, new)),
-            };
-        stream::iter(Vec::from_iter(links.iter().map(complete))).buffered(FILES_AT_ONCE).try_collect().await
+        let files = Vec::from_iter(links.iter().map(|(_, new)| new.clone()));
+        let ensured = ensure(term, &after, self.names.job, &files, after.rule(self.copies)).await;
+        ensured.map(drop).map_err(|(new, stored)| match links.iter().find(|link| link.1 == *new) {
+            Some((old, _)) if stored == 0 => {
+                self.saved.missing(old, &format!("part of step {} of job {}", self.names.step, old.job))
+            }
+            _ => too_few(stored, self.copies, new),
+        })
     }
 }

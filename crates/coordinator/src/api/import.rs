@@ -21,14 +21,14 @@ use crate::api::sequencer::Subject;
 use crate::api::view::JobView;
 use crate::cause::{NAMED_HOSTS_MAX, name_some};
 use crate::error::LeaderError;
-use crate::inventory::Inventory;
+use crate::inventory::{Inventory, Preferences};
 use crate::record::{JobRecord, Saved, Submission};
 use crate::state::Event;
 use crate::state::register::Change;
 use crate::tasks::jobs::loadable::read_manifest;
 use crate::tasks::jobs::records;
 use crate::tasks::register;
-use crate::tasks::repair::ensure;
+use crate::tasks::repair::ensure::ensure;
 
 /// While this lives, what an import has written so far stays on the disks.
 pub struct Importing(#[expect(dead_code, reason = "only its lifetime matters")] OwnedRwLockReadGuard<()>);
@@ -180,8 +180,8 @@ impl Leader {
 
     /// Stores one file of a job that [`Leader::import`] is about to add.
     pub async fn import_file(&self, file: &File, copies: usize) -> Result<(), LeaderError> {
-        let mut inventory = self.term.present_hosts();
-        match Self::spread_copies(&mut inventory, file, copies).await {
+        let inventory = self.term.present_hosts();
+        match Self::spread_copies(&inventory, file, copies).await {
             holders if inventory.are_too_few(&holders, copies) => {
                 Err(too_few(holders.len(), copies, file.id()))
             }
@@ -199,13 +199,13 @@ impl Leader {
                     (known.free_bytes.unwrap_or(u64::MAX), known.stored_bytes);
             }
         }
-        let (id, intact) = (file.id(), Self::spread_copies(&mut inventory, file, copies).await);
+        let (id, intact) = (file.id(), Self::spread_copies(&inventory, file, copies).await);
         if !inventory.are_too_few(&intact, copies) {
             return Ok(());
         }
         inventory.jobs.entry(id.job.clone()).or_default().entry(id.clone()).or_default().intact = intact;
         let inventory = inventory.sparing_margins();
-        match inventory.replicate(id, Some(file), copies).await {
+        match Self::spread_copies(&inventory, file, copies).await {
             holders if inventory.are_too_few(&holders, copies) => Err(LeaderError::Unavailable(format!(
                 "{}; the others lack the room, or did not answer",
                 too_few(holders.len(), copies, id)
@@ -215,13 +215,11 @@ impl Leader {
     }
 
     /// Returns the holders.
-    async fn spread_copies(inventory: &mut Inventory, file: &File, copies: usize) -> Vec<usize> {
-        // Copies go to the first suitable hosts, so the list is rotated for each file to spread the load.
+    async fn spread_copies(inventory: &Inventory, file: &File, copies: usize) -> Vec<usize> {
         let first =
             u16::from_le_bytes(*file.id().hash().as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        let first = usize::from(first) % inventory.hosts.len().max(1);
-        inventory.hosts.rotate_left(first);
-        inventory.replicate(file.id(), Some(file), copies).await
+        let preferences = Preferences { first: first.into(), ..Preferences::default() };
+        inventory.replicate_with(file.id(), Some(file), copies, preferences).await
     }
 
     /// Adds a job whose saved step is `manifest`. Every file of it must have been imported, except those
@@ -267,8 +265,8 @@ impl Leader {
             files.extend(manifest.map_err(|_| too_few(0, copies, earlier))?.shard_files().cloned());
         }
         let files = Vec::from_iter(files.into_iter().filter(|file| !lost.contains(file)));
-        let completed =
-            ensure::complete_copies(&self.term, &inventory, &name.job, &files, (copies, racks)).await;
+        let rule = inventory.rule(copies).in_racks(racks);
+        let completed = ensure(&self.term, &inventory, &name.job, &files, rule).await;
         completed.map(drop).map_err(|(file, stored)| match stored >= copies && racks > 1 {
             true => LeaderError::Unavailable(format!(
                 "{file} needs copies in {racks} racks (save.min_racks), one of them on a stable host; start a host in another rack"

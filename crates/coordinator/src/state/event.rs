@@ -22,7 +22,7 @@ use crate::state::jobs::draft::Draft;
 use crate::state::jobs::generation::{Ending, Generation, Plan};
 use crate::state::lacked::Lacked;
 use crate::state::register::{self, CachedSuspects};
-use crate::state::repair::shortages::Progress;
+use crate::state::shortages::Progress;
 use crate::state::{Copies, HolderSets, Leaver, Order, Session, State};
 
 /// Something that one of the leader's tasks has seen or done.

@@ -7,9 +7,10 @@ use std::sync::{Arc, Weak};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trimtab_checkpoint::files::FileId;
-use trimtab_checkpoint::saved::{Site, Spread, count_copies};
+use trimtab_checkpoint::saved::{Site, count_copies};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::StepRecord;
+use trimtab_replication::rule::Rule;
 
 use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord, Recovery};
@@ -23,7 +24,7 @@ use crate::state::jobs::successor::Successor;
 use crate::state::jobs::wind_down::WindDown;
 use crate::state::lacked::Lacked;
 use crate::state::register::CachedSuspects;
-use crate::state::repair::shortages::{Shortage, Shortages};
+use crate::state::shortages::{Shortage, Shortages};
 use crate::state::{Order, State};
 
 /// A job as the leader knows it.
@@ -327,9 +328,7 @@ impl Copies {
             holder_sets.iter().map(|(hosts, files)| (Vec::from_iter(hosts.iter().filter_map(site)), *files)),
         );
         let domains = |sites: &[Site<'_>]| BTreeSet::from_iter(sites.iter().map(|site| site.domain)).len();
-        let is_short = |sites: &[Site<'_>]| {
-            count_copies(sites) < wanted || !Spread::of(sites.iter().copied(), wanted).survives_without_spot()
-        };
+        let is_short = |sites: &[Site<'_>]| !Rule::in_full(wanted).is_met_by(sites.iter().copied());
         Self {
             wanted,
             fewest: sets.iter().map(|(sites, _)| count_copies(sites)).min().unwrap_or(0),

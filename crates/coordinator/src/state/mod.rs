@@ -1,6 +1,6 @@
 //! What a leader knows of hosts and jobs. No I/O.
 //!
-//! Tasks say what has happened with an [`Event`], and the state answers with [`Order`]s. `jobs`, `health`, `register` and `repair` hold
+//! Tasks say what has happened with an [`Event`], and the state answers with [`Order`]s. `jobs`, `health` and `register` hold
 //! the decisions on their subjects.
 //!
 //! Invariants:
@@ -19,7 +19,7 @@ mod namesakes;
 mod order;
 mod readiness;
 pub(crate) mod register;
-pub(crate) mod repair;
+pub(crate) mod shortages;
 #[cfg(test)]
 pub(crate) mod tests;
 

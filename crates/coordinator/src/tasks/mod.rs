@@ -8,7 +8,7 @@
 //! | `register` | Writes the register and the commits to the hosts' disks, and reads them back. |
 //! | `jobs` | Generations, commits and restore. |
 //! | `health` | Probes and tests of hosts and links. |
-//! | `repair` | Re-replication and garbage collection of files. |
+//! | `repair` | Makes every copy that no save makes, lets hosts go, and collects garbage. |
 
 pub(crate) mod election;
 mod health;

@@ -11,6 +11,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::SelfTest;
 use trimtab_protocol as protocol;
 use trimtab_protocol::{Assignment, Fault, GenerationId, HostInfo, LastRank, Report, Role};
+use trimtab_replication::rule::Rule;
 
 use crate::state::health::{is_too_slow_to_hold, links};
 use crate::state::jobs::assign::{Restored, host_shapes, log_holders_by_file};
@@ -136,7 +137,8 @@ impl Plan {
                 hosts.push(host);
             }
         }
-        if !complete || !spread.is_enough(state.stable_host_count()) {
+        let rule = Rule::new(copies, state.stable_host_count());
+        if !complete || !rule.is_met_by(hosts.iter().map(|host| host.site())) {
             let unlisted = restored.inventory.unanswered.clone();
             return Err(if unlisted.is_empty() { Ending::Dismissed } else { Ending::Unlisted(unlisted) });
         }

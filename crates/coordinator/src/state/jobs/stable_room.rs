@@ -15,8 +15,8 @@ use trimtab_checkpoint::saved::{Chunk, Shard, Site, Spread};
 use trimtab_job::placement::SavePlan;
 
 use crate::inventory::HostInventory;
-use crate::state::repair::routes::bundles;
 use trimtab_replication::disks::Disks;
+use trimtab_replication::routes::bundles;
 
 /// Whether some stable site lacks the room for all that the `copysets` may bring it, beside what it has.
 pub(super) fn is_tight(

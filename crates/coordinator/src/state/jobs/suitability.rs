@@ -14,9 +14,10 @@
 use std::collections::BTreeSet;
 
 use tokio::time::Instant;
-use trimtab_checkpoint::saved::{Spread, stable_copies_owed};
+use trimtab_checkpoint::saved::Spread;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::HostInfo;
+use trimtab_replication::rule::Rule;
 
 use crate::policy::Offer;
 use crate::state::health::is_too_slow_to_hold;
@@ -51,38 +52,17 @@ pub(crate) fn holders(state: &State) -> impl Iterator<Item = &HostInfo> {
 }
 
 /// What the hosts that keep a job's copies must offer together.
-#[derive(Clone, Copy)]
-pub(crate) struct CopyRule {
-    copies: usize,
-    racks: usize,
-    /// How many of the copies must be on stable hosts.
-    pub stable_copies: usize,
-}
-
-impl CopyRule {
-    pub fn of(state: &State, entry: &JobEntry) -> Self {
-        let spec = &entry.record.submission.job.spec;
-        let copies = spec.save.copies;
-        // Any pool owes one, and counting its hosts for every job would slow the scheduler down.
-        let stable_hosts = if copies > 2 { state.stable_host_count() } else { 1 };
-        Self { copies, racks: state.min_racks(spec), stable_copies: stable_copies_owed(copies, stable_hosts) }
-    }
-
-    /// Whether the `holders` are enough, span enough racks, and include enough stable hosts.
-    pub fn is_met_by<'a>(self, holders: impl Iterator<Item = &'a HostInfo>) -> bool {
-        let (mut racks, mut stable) = (BTreeSet::new(), 0);
-        holders.zip(1..).any(|(info, count)| {
-            racks.insert(&info.domain);
-            stable += usize::from(!info.is_spot);
-            count >= self.copies && racks.len() >= self.racks && stable >= self.stable_copies
-        })
-    }
+pub(crate) fn copy_rule(state: &State, entry: &JobEntry) -> Rule {
+    let spec = &entry.record.submission.job.spec;
+    // Any pool owes one, and counting its hosts for every job would slow the scheduler down.
+    let stable_hosts = if spec.save.copies > 2 { state.stable_host_count() } else { 1 };
+    Rule::new(spec.save.copies, stable_hosts).in_racks(state.min_racks(spec))
 }
 
 /// Whether the hosts that pass `is_allowed`, and have room for the job, could keep its copies.
 pub(crate) fn has_holders(state: &State, entry: &JobEntry, is_allowed: impl Fn(&HostId) -> bool) -> bool {
     let may_keep = |info: &&HostInfo| is_allowed(&info.peer.id) && !entry.live.full_disks.has(&info.peer.id);
-    CopyRule::of(state, entry).is_met_by(holders(state).filter(may_keep))
+    copy_rule(state, entry).is_met_by(holders(state).filter(may_keep).map(HostInfo::site))
 }
 
 /// The stable hosts that could keep copies. No job runs without one that has room for it.
@@ -94,7 +74,7 @@ pub(crate) fn stable_holders(state: &State) -> impl Iterator<Item = &HostId> {
 pub(super) fn needs_stable_hosts_in_backoff(state: &State, entry: &JobEntry, now: Instant) -> bool {
     let is_fit =
         |id: &&HostId| state.hosts[*id].backoff.active(now).is_none() && !entry.live.full_disks.has(id);
-    stable_holders(state).filter(is_fit).count() < CopyRule::of(state, entry).stable_copies
+    stable_holders(state).filter(is_fit).count() < copy_rule(state, entry).stable_copies
 }
 
 /// The hosts outside the job's grant that could keep its copies, with those in backoff last. They need not be able to train.

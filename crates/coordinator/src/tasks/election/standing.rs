@@ -14,10 +14,11 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::HostId;
 use trimtab_job::Job;
 use trimtab_protocol::HostInfo;
+use trimtab_replication::rule::Rule;
 
 use crate::scheduler::fits_in_memory;
 use crate::scheduler::workers::Workers;
-use crate::state::jobs::suitability::CopyRule;
+use crate::state::jobs::suitability::copy_rule;
 use crate::state::{JobEntry, State};
 use crate::tasks::election::reach::counted_info;
 use crate::tasks::term::Term;
@@ -91,10 +92,7 @@ pub(crate) fn compare(term: &Term, roster: &Roster, counters: &mut Counters) -> 
         let jobs_except = |lacks_files: &dyn Fn(&JobEntry, u64) -> bool| {
             let jobs = oldest.iter().filter(|entry| !lacks_files(entry, entry.record.saved_step()));
             Vec::from_iter(jobs.map(|it| {
-                (
-                    it.record.submission.user.clone(),
-                    (it.record.submission.job.clone(), CopyRule::of(&state, it)),
-                )
+                (it.record.submission.user.clone(), (it.record.submission.job.clone(), copy_rule(&state, it)))
             }))
         };
         // The leader's own failure counts only once its successor would know of it.
@@ -146,9 +144,10 @@ fn oldest_jobs(state: &State) -> Vec<&JobEntry> {
     wanting
 }
 
-fn can_run((job, rule): &(Arc<Job>, CopyRule), hosts: &[HostInfo]) -> bool {
+fn can_run((job, rule): &(Arc<Job>, Rule), hosts: &[HostInfo]) -> bool {
     let allowed = hosts.iter().filter(|info| info.threads > 0 && info.python.refusal(job).is_none());
-    rule.is_met_by(hosts.iter()) && fits_in_memory(job, allowed.map(|info| (info.memory_bytes, info.threads)))
+    rule.is_met_by(hosts.iter().map(HostInfo::site))
+        && fits_in_memory(job, allowed.map(|info| (info.memory_bytes, info.threads)))
 }
 
 #[cfg(test)]

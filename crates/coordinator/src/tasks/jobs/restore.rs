@@ -33,7 +33,7 @@ use crate::tasks::jobs::loadable::{
 use crate::tasks::jobs::records;
 use crate::tasks::jobs::submissions::{adopt_submission, restate_lost_order};
 use crate::tasks::register::witness;
-use crate::tasks::repair::ensure::complete_copies;
+use crate::tasks::repair::ensure::ensure;
 use crate::tasks::term::Term;
 
 const FRUITLESS_REMOVALS_MAX: usize = 8;
@@ -452,7 +452,7 @@ async fn newest_step<'a>(
             // The saved step needs the links first.
             Adoption::OnceReplicated(_) if term.state().jobs[id].live.is_endangered => false,
             // Its generation has placed the step in enough racks, and a client may have seen it.
-            Adoption::OnceReplicated(files) => complete_copies(term, inventory, id, &files, (copies, 1))
+            Adoption::OnceReplicated(files) => ensure(term, inventory, id, &files, inventory.rule(copies))
                 .await
                 .map(|hosts| holders = hosts)
                 .is_ok(),

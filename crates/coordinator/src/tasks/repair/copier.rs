@@ -1,17 +1,19 @@
-//! Carries out the queue of repairs, beside the passes that fill it, so that neither ever waits for the other.
+//! Carries out the queue of copies, beside the passes, hand-overs and requests that fill it, so that neither ever waits for the other.
 //!
 //! Invariant: it only adds copies. So it may work from an inventory of any age, and pins no step. A copy of a file that has been
 //! superseded meanwhile fails, or is garbage to the next pass.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::ops::Deref;
+use std::ops::DerefMut;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{Notify, RwLock};
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::files::{File, FileId};
@@ -20,11 +22,11 @@ use trimtab_protocol::GenerationId;
 
 use crate::inventory::{Inventory, Preferences};
 use crate::state::Event;
-use crate::state::repair::routes::Route;
-use crate::state::repair::shortages::Progress;
+use crate::state::shortages::Progress;
 use crate::tasks::repair::whole_forms::WholeForm;
 use crate::tasks::term::Term;
-use trimtab_replication::queue::{Rank, Repair, RepairQueue, Running, Urgency};
+use trimtab_replication::queue::{Origin, Rank, Repair, RepairQueue, Running, Urgency};
+use trimtab_replication::routes::Route;
 
 const RELEASE_POLL: Duration = Duration::from_millis(100);
 
@@ -47,11 +49,24 @@ pub(super) enum Action {
     Store(Box<WholeForm>),
 }
 
+/// Whom a copy is for.
+#[derive(Clone)]
+pub(super) enum Purpose {
+    Pass,
+    /// If the route's source is the only one, no other holder is asked when that is late.
+    Notice {
+        is_only_source: bool,
+    },
+    /// The caller is told the holders of each file.
+    Request(UnboundedSender<(FileId, Vec<usize>)>),
+}
+
 pub(crate) struct Work {
     /// The one that it was planned from.
     pub(super) inventory: Arc<Inventory>,
     pub(super) route: Route,
     pub(super) action: Action,
+    pub(super) purpose: Purpose,
 }
 
 /// What became of one repair.
@@ -68,6 +83,8 @@ pub(crate) struct Copier {
     has_work: Notify,
     /// Asks for a pass at once, to count the copies of a job that has no repair left.
     pub(super) has_finished: Notify,
+    /// Likewise for the hand-over, once a leaver has nothing left to send.
+    pub(super) has_handed_over: Notify,
 }
 
 impl Copier {
@@ -80,7 +97,7 @@ impl Copier {
         gate
     }
 
-    pub(super) fn queue(&self) -> impl Deref<Target = RepairQueue<Work>> {
+    pub(super) fn queue(&self) -> impl DerefMut<Target = RepairQueue<Work>> {
         self.queue.lock()
     }
 
@@ -89,13 +106,14 @@ impl Copier {
         self.has_work.notify_one();
     }
 
-    pub(super) fn replace(&self, repairs: Vec<Repair<Work>>, inventory: &Inventory) {
-        self.queue.lock().replace(repairs, inventory.begun_at, Instant::now());
+    pub(super) fn replace(&self, origin: Origin, repairs: Vec<Repair<Work>>, inventory: &Inventory) {
+        self.queue.lock().replace(origin, repairs, inventory.begun_at, Instant::now());
         self.has_work.notify_one();
     }
 
-    pub(super) fn end_backoffs(&self) {
-        self.queue.lock().end_backoffs();
+    pub(super) fn end_hand_over(&self) {
+        self.queue.lock().end_hand_over(Instant::now());
+        self.has_work.notify_one();
     }
 }
 
@@ -103,7 +121,7 @@ impl Copier {
 pub(crate) async fn run(term: &Arc<Term>) -> Infallible {
     let (copier, mut running) = (&term.copier, FuturesUnordered::new());
     loop {
-        let begun = Vec::from_iter(std::iter::from_fn(|| copier.queue.lock().begin()));
+        let begun = copier.queue.lock().begin(Instant::now());
         running.extend(begun.into_iter().map(|repair| carry_out(term, repair)));
         tokio::select! {
             biased;
@@ -126,24 +144,40 @@ pub(crate) async fn release(term: &Arc<Term>, generation: &GenerationId, rank_0:
 }
 
 async fn carry_out(term: &Arc<Term>, running: Running<Work>) {
-    let Repair { files, rank, source, work, .. } = &running.repair;
+    let Repair { files, origin, rank, source, arrived_bytes, work, .. } = &running.repair;
     let (file, inventory) = (&files[0], &*work.inventory);
-    let Outcome { mut holders, has_failed } = match &work.action {
-        Action::Copy { names, twin } => copy(term, inventory, &work.route, names, twin.as_ref()).await,
-        Action::Store(whole_form) => whole_form.store(term, inventory).await,
+    let arrived_bytes = rank.risk().is_of_a_last_copy().then_some(&**arrived_bytes);
+    let is_withdrawn = async {
+        let Purpose::Request(reply) = &work.purpose else { return std::future::pending().await };
+        reply.closed().await
+    };
+    let outcome = async {
+        match &work.action {
+            Action::Copy { names, twin } => copy(term, work, names, twin.as_ref(), arrived_bytes).await,
+            Action::Store(whole_form) => whole_form.store(term, inventory).await,
+        }
+    };
+    let Outcome { mut holders, has_failed } = tokio::select! {
+        biased;
+        () = is_withdrawn => Outcome { holders: Vec::new(), has_failed: true },
+        outcome = outcome => outcome,
     };
     let before = inventory.holders(file).intact;
     holders.retain(|host| !before.contains(host));
-    if !holders.is_empty() && rank.urgency < Urgency::Unknown {
+    if *origin == Origin::Pass && !holders.is_empty() && rank.urgency() < Urgency::Unknown {
         let (bytes, is_of_newest_step) =
-            (file.bytes * holders.len() as u64, rank.urgency == Urgency::NewestStep);
+            (file.bytes * holders.len() as u64, rank.urgency() == Urgency::NewestStep);
         let copied = Progress::Copied { bytes, is_of_newest_step, source: source.as_ref() };
         term.handle(Event::Repair(&file.job, copied));
     }
     let mut queue = term.copier.queue.lock();
     let was_pressed = queue.most_pressing(&file.job).is_some();
     queue.end(&running, &work.ids(&holders), has_failed, Instant::now());
-    if !has_failed
+    if *origin == Origin::Notice && !holders.is_empty() && queue.is_idle(source) {
+        term.copier.has_handed_over.notify_one();
+    }
+    if *origin == Origin::Pass
+        && !has_failed
         && (!queue.has_work_for(&file.job) || was_pressed && queue.most_pressing(&file.job).is_none())
     {
         term.copier.has_finished.notify_one();
@@ -152,10 +186,10 @@ async fn carry_out(term: &Arc<Term>, running: Running<Work>) {
 
 async fn copy(
     term: &Term,
-    inventory: &Inventory,
-    route: &Route,
+    Work { inventory, route, purpose, .. }: &Work,
     names: &[Name],
     twin: Option<&FileId>,
+    arrived_bytes: Option<&AtomicU64>,
 ) -> Outcome {
     let mut twin = twin.map(|twin| (twin, inventory.lasting_holders(twin)));
     let (mut first_holders, mut has_failed) = (None, false);
@@ -167,7 +201,8 @@ async fn copy(
             let (state, holders) = (term.state(), inventory.holders(file).intact);
             let has_notice = |&host: &usize| state.notice(&inventory.hosts[host].peer.id).is_some();
             let all_go = holders.iter().all(|host| inventory.hosts[*host].draining || has_notice(host));
-            (file.kind.is_state() && !holders.is_empty() && all_go, holders.iter().any(has_notice))
+            let is_last_copy = file.kind.is_state() && !holders.is_empty() && all_go;
+            (is_last_copy && matches!(purpose, Purpose::Pass), holders.iter().any(has_notice))
         };
         // The hand-over sends such a file, and needs the link for that.
         let gate =
@@ -184,18 +219,24 @@ async fn copy(
             known => known.clone(),
         };
         let preferences = Preferences {
-            is_only_source: false,
+            is_only_source: matches!(purpose, Purpose::Notice { is_only_source: true }),
+            first: 0,
             twin: twin.as_ref().map(|(twin, holders)| (*twin, &holders[..])),
             source: route.source,
             targets: &route.targets,
-            arrived_bytes: None,
+            arrived_bytes,
         };
         let holders = inventory.replicate_with(file, content.as_ref(), *copies, preferences).await;
         has_failed |= inventory.are_too_few(&holders, *copies)
             || inventory.are_too_close(&holders, *copies)
             || inventory.holders(file).damaged.iter().any(|host| !holders.contains(host));
         first_holders.get_or_insert_with(|| holders.clone());
-        twin.get_or_insert((file, holders));
+        if let Purpose::Request(reply) = purpose {
+            let _ = reply.send((file.clone(), holders.clone()));
+        }
+        if twin.as_ref().is_none_or(|(_, having)| having.len() <= holders.len()) {
+            twin = Some((file, holders));
+        }
     }
     Outcome { holders: first_holders.unwrap_or_default(), has_failed }
 }
@@ -207,7 +248,12 @@ impl Work {
             Action::Store(whole_form) => vec![whole_form.file.clone()],
         };
         let (source, targets) = (self.ids(self.route.source.as_slice()).pop(), self.ids(&self.route.targets));
-        Repair { files, rank, source, targets, seen_at: self.inventory.begun_at, work: self }
+        let origin = match self.purpose {
+            Purpose::Pass => Origin::Pass,
+            Purpose::Notice { .. } => Origin::Notice,
+            Purpose::Request(_) => Origin::Request,
+        };
+        Repair { source, targets, ..Repair::new(files, origin, rank, self.inventory.begun_at, self) }
     }
 
     fn ids(&self, hosts: &[usize]) -> Vec<HostId> {

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Kind};
-use trimtab_checkpoint::saved::{Manifest, Shard, count_copies};
+use trimtab_checkpoint::saved::{Manifest, Shard};
+use trimtab_replication::rule::Rule;
 
 use crate::inventory::Inventory;
 use crate::record::DesiredState;
-use crate::state::repair::shortages::Progress;
+use crate::state::shortages::Progress;
 use crate::state::{Copies, Event, JobEntry};
 use crate::tasks::jobs::loadable::{describe_chunks, describe_file, read_manifest, salvage};
 use crate::tasks::jobs::restore::has_its_shards;
@@ -166,11 +167,9 @@ impl<'a> JobRepair<'a> {
             self.short(inventory).map(|(wanted, _)| wanted.file.bytes).reduce(u64::saturating_add);
         let is_safe = short_bytes.is_none() && term.state().jobs[&self.files.id].live.is_witnessed();
         // No repair helps a file that lacks only a stable host, but its owner is told.
-        let lacks_a_stable_host = |(_, holders): &(&Wanted<'_>, &Vec<usize>)| {
-            count_copies(&Vec::from_iter(holders.iter().map(|&it| inventory.hosts[it].site())))
-                < self.files.copies()
-        };
-        let lacking = self.needs.wanted.iter().zip(&self.holders).filter(lacks_a_stable_host);
+        let in_full = Rule::in_full(self.files.copies());
+        let lacking =
+            self.needs.wanted.iter().zip(&self.holders).filter(|it| !inventory.meets(in_full, it.1));
         let short_bytes =
             short_bytes.or_else(|| lacking.map(|(it, _)| it.file.bytes).reduce(u64::saturating_add));
         let progress = short_bytes.map_or(Progress::Whole(inventory.begun_at), Progress::Lacks);
@@ -259,15 +258,16 @@ impl<'a> JobRepair<'a> {
         let for_a_submission = || inventory.hosts.iter().filter(|it| !it.draining).take(2).count().max(1);
         let copies =
             if has_steps { self.files.copies() } else { self.files.copies().min(for_a_submission()) };
-        let min_racks = has_steps.then(|| term.state().min_racks(&record.submission.job.spec));
+        let min_racks = if has_steps { term.state().min_racks(&record.submission.job.spec) } else { 1 };
         let racks =
             |hosts: &[usize]| BTreeSet::from_iter(hosts.iter().map(|&it| &inventory.hosts[it].domain)).len();
         let is_short = move |(wanted, holders): &(&Wanted<'_>, &Vec<usize>)| {
             let staying = Vec::from_iter(holders.iter().copied().filter(|&it| inventory.hosts[it].stays()));
-            let loses_a_rack =
-                |needed: usize| racks(&staying) < needed.min(racks(&inventory.holders(wanted.file).intact));
-            inventory.are_too_few(&staying, copies)
-                || wanted.file.kind != Kind::Submission && min_racks.is_some_and(loses_a_rack)
+            let racks = match wanted.file.kind {
+                Kind::Submission => 1,
+                _ => min_racks.min(racks(&inventory.holders(wanted.file).intact)),
+            };
+            !inventory.meets(inventory.rule(copies).in_racks(racks), &staying)
         };
         let short = self.needs.wanted.iter().zip(&self.holders).filter(is_short);
         short.map(|(wanted, _)| wanted.file).chain(in_doubt)

@@ -12,50 +12,25 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::Manifest;
 use trimtab_checkpoint::{HostId, JobId};
+use trimtab_replication::queue::{Rank, Urgency};
+use trimtab_replication::rule::{Risk, Rule};
 
 use crate::inventory::Inventory;
 use crate::record::DesiredState;
 use crate::state::State;
 
-/// What would become of a file if its leaving holders went now. The worst is first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Risk {
-    Lost,
-    LeftOnSpotHosts,
-    /// Its only other copy may have damage that nobody has found.
-    Unconfirmed,
-    /// It has been handed over once, and should have so many copies.
-    ShortOf(usize),
-    /// It lacks a copy that the repairer is making, since that counts none on a spot host with a notice, or on a disk that cannot sync.
-    AwaitsRepair,
-}
-
-impl Risk {
-    pub fn is_of_a_last_copy(self) -> bool {
-        self <= Self::LeftOnSpotHosts
-    }
-}
-
-/// Which step needs a file. The most urgent is first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Age {
-    Newest,
-    Kept,
-    Unsaved,
-    Older,
-}
-
-/// The least goes first. A last copy of a newer step is as urgent if a spot host has it too.
-pub(super) fn urgency(risk: Risk, age: Age) -> (bool, Age, Risk) {
-    (!risk.is_of_a_last_copy(), age, risk)
-}
-
 /// A file that some hosts should not leave without.
 pub(super) struct AtRisk {
     pub file: FileId,
     pub risk: Risk,
-    pub age: Age,
+    pub urgency: Urgency,
     pub leavers: Vec<HostId>,
+    /// How many it should have next.
+    pub copies: usize,
+    /// Whether the leavers wait for a pass to copy it. That counts none on a spot host with a notice, or on a disk that cannot sync.
+    pub awaits_repair: bool,
+    /// Whether a leaver stops working for jobs if it would not send this in time otherwise.
+    pub is_paced: bool,
 }
 
 /// What is known of a job's saved step.
@@ -107,7 +82,11 @@ pub(super) fn at_risk(
     was_handed_over: impl Fn(&FileId) -> bool,
     mut is_confirmed: impl FnMut(usize, &FileId) -> bool,
 ) -> Vec<AtRisk> {
-    let has_stable_receiver = receivers.iter().any(|id| !state.hosts[id].is_spot());
+    let stable_receivers = receivers.iter().filter(|id| !state.hosts[*id].is_spot()).count();
+    let rule = |copies: usize| match stable_receivers {
+        0 => Rule::on_any_hosts(copies.min(receivers.len())),
+        _ => Rule::new(copies.min(receivers.len()), stable_receivers),
+    };
     let has_notice = Vec::from_iter(inventory.hosts.iter().map(|it| state.notice(&it.peer.id).is_some()));
     let is_spot = |host: &usize| inventory.hosts[*host].is_spot;
     let files = inventory.jobs.values().flatten().chain(&inventory.logs);
@@ -121,32 +100,32 @@ pub(super) fn at_risk(
         }
         let staying = inventory.lasting_holders(file);
         let copies = state.jobs.get(&file.job).map_or(1, |it| it.record.submission.job.spec.save.copies);
-        let risk = if is_only_unsynced {
-            Risk::AwaitsRepair
-        } else if staying.is_empty() {
-            Risk::Lost
-        } else if has_stable_receiver && staying.iter().all(is_spot) && !leavers.iter().all(is_spot) {
+        let sites = Vec::from_iter(staying.iter().map(|&host| inventory.hosts[host].site()));
+        let risk = match is_only_unsynced {
+            true => Risk::Short,
+            false => {
+                rule(copies).risk(&sites, !leavers.iter().all(is_spot), || is_confirmed(staying[0], file))?
+            }
+        };
+        let awaits_repair = is_only_unsynced || risk == Risk::Short && !was_handed_over(file);
+        if risk == Risk::LeftOnSpotHosts {
             leavers.retain(|host| !is_spot(host));
-            Risk::LeftOnSpotHosts
-        } else if staying.len() == 1 && !leavers.iter().all(is_spot) && !is_confirmed(staying[0], file) {
-            // Spot hosts alone wait for a fresh copy instead.
-            Risk::Unconfirmed
-        } else if staying.len() >= copies.min(receivers.len()) {
-            return None;
-        } else if was_handed_over(file) {
-            Risk::ShortOf(copies)
-        } else {
+        } else if awaits_repair && !is_only_unsynced {
             // A stable host may only be restarting.
-            leavers.retain(is_spot);
-            Some(Risk::AwaitsRepair).filter(|_| !leavers.is_empty() && file.kind != Kind::Submission)?
+            leavers.retain(|host| is_spot(host) && file.kind != Kind::Submission);
+        }
+        let copies = match risk {
+            Risk::Lost | Risk::LeftOnSpotHosts => 1,
+            Risk::Unconfirmed => 2,
+            Risk::Short | Risk::Misplaced => copies,
         };
         let leavers = leavers.into_iter().map(|host| inventory.hosts[host].peer.id.clone()).collect();
         let is_unsaved = file.kind != Kind::Submission
             && state.jobs.get(&file.job).is_some_and(|it| file.step > it.known_step());
-        let age = if is_unsaved { Age::Unsaved } else { Age::Newest };
-        Some(AtRisk { file: file.clone(), risk, age, leavers })
+        let urgency = if is_unsaved { Urgency::UnsavedStep } else { Urgency::NewestStep };
+        Some(AtRisk { file: file.clone(), risk, urgency, leavers, copies, awaits_repair, is_paced: false })
     });
-    judged.collect()
+    judged.filter(|it| !it.leavers.is_empty()).collect()
 }
 
 /// A later step of a job whose record is current becomes saved only on hosts that stay, or that have a duty until it is.
@@ -180,25 +159,26 @@ pub(super) fn prioritize(
             || newest.get(&file.job).is_some_and(|it| it.retained_steps.contains(&file.step))
     });
     let mut newest_bytes = BTreeMap::<JobId, u64>::new();
-    for AtRisk { file, age, .. } in files.iter_mut().filter(|it| is_of_newest_step(&it.file)) {
+    for AtRisk { file, urgency, .. } in files.iter_mut().filter(|it| is_of_newest_step(&it.file)) {
         // Whole forms repeat the step. Only the next one can depend on them.
         let is_unnamed = |it: &&Newest| file.step == it.step && !it.files.contains(file);
         if file.kind.is_state()
             && sufficient.contains(&file.job)
             && newest.get(&file.job).is_some_and(is_unnamed)
         {
-            *age = Age::Unsaved;
+            *urgency = Urgency::UnsavedStep;
         } else {
             *newest_bytes.entry(file.job.clone()).or_default() += file.bytes;
         }
     }
     files.iter_mut().filter(|it| !is_of_newest_step(&it.file)).for_each(|it| {
         let is_kept = newest.get(&it.file.job).is_some_and(|job| Some(it.file.step) <= job.last_kept_step);
-        it.age = if is_kept { Age::Kept } else { Age::Older };
+        it.urgency = if is_kept { Urgency::KeptStep } else { Urgency::EarlierStep };
     });
     // On a busy link a manifest may not arrive in time. Earlier state may then be needed or not, and must not delay the latest.
-    let is_unplaced =
-        |it: &AtRisk| it.age == Age::Newest && it.file.kind.is_state() && !newest.contains_key(&it.file.job);
+    let is_unplaced = |it: &AtRisk| {
+        it.urgency == Urgency::NewestStep && it.file.kind.is_state() && !newest.contains_key(&it.file.job)
+    };
     let mut latest_steps = BTreeMap::<JobId, u64>::new();
     for AtRisk { file, .. } in files.iter().filter(|it| is_unplaced(it) && it.risk.is_of_a_last_copy()) {
         let latest = latest_steps.entry(file.job.clone()).or_default();
@@ -207,10 +187,17 @@ pub(super) fn prioritize(
     for it in
         files.iter_mut().filter(|it| is_unplaced(it) && Some(&it.file.step) < latest_steps.get(&it.file.job))
     {
-        it.age = Age::Kept;
+        it.urgency = Urgency::KeptStep;
     }
-    files.sort_by_cached_key(|AtRisk { file, risk, age, .. }| {
+    files.sort_by_cached_key(|&AtRisk { ref file, risk, urgency, .. }| {
         let job_bytes = newest_bytes.get(&file.job).copied().unwrap_or(0);
-        (urgency(*risk, *age), job_bytes, file.job.clone(), Reverse(file.step))
+        // All of the newest step is needed. If its largest files go first, no link idles at the end. But the leader reads the small ones
+        // from the leavers until they have arrived.
+        let step = if urgency == Urgency::NewestStep { 0 } else { file.step };
+        (
+            Rank::new(risk, urgency, job_bytes),
+            file.job.clone(),
+            Reverse((step, !file.kind.is_state(), file.bytes)),
+        )
     });
 }

@@ -10,9 +10,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, Peer};
-use trimtab_checkpoint::saved::repair_targets;
 
-use crate::inventory::{HostInventory, Inventory};
+use crate::inventory::{Inventory, Preferences};
 use crate::tasks::term::Term;
 
 const COPIES: usize = 2;
@@ -132,30 +131,31 @@ pub(crate) fn copies_needed(hosts: &Inventory) -> usize {
     hosts.hosts.iter().filter(|host| !host.draining).count().clamp(1, COPIES)
 }
 
-/// The hosts that may take a copy, best first. Each log begins at another, to spread the load.
-fn targets(hosts: &Inventory, key: Key) -> Vec<&HostInventory> {
-    let mut open = Vec::from_iter(hosts.hosts.iter().filter(|host| !host.draining));
-    let first = key.0.checked_rem(open.len() as u64).unwrap_or(0);
-    open.rotate_left(first as usize);
-    let sites = Vec::from_iter(open.iter().map(|host| host.site()));
-    let best = repair_targets(&sites, &[], |host| open[host].stays() && !open[host].in_backoff, COPIES);
-    let mut order = Vec::from_iter(0..open.len());
-    order.sort_by_key(|host| (!best.contains(host), open[*host].has_notice, open[*host].in_backoff));
-    order.into_iter().take(TARGETS_MAX).map(|host| open[host]).collect()
-}
-
 /// Returns the hosts that have stored `file`, once they are enough or no other is left to ask.
 pub(crate) async fn put(hosts: &Inventory, file: &File) -> Vec<Peer> {
-    let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
-    let (mut targets, needed) = (targets(hosts, key_of(file.id())).into_iter(), copies_needed(hosts));
-    let (mut puts, mut holders) =
-        (FuturesUnordered::from_iter(targets.by_ref().take(needed).map(put)), vec![]);
+    let put =
+        |host: usize| async move { (host, hosts.write(&hosts.hosts[host], file.id(), Some(file)).await) };
+    let preferences = Preferences { first: key_of(file.id()).0, ..Preferences::default() };
+    let (mut puts, needed) = (FuturesUnordered::new(), copies_needed(hosts));
+    let (mut holders, mut awaited, mut asked) = (Vec::new(), Vec::new(), Vec::new());
     while holders.len() < needed {
+        let counted = [&holders[..], &awaited].concat();
+        let targets = hosts.next_targets(file.id(), &[], (&counted, &asked), needed, preferences);
+        for host in
+            targets.into_iter().take(needed.saturating_sub(counted.len()).min(TARGETS_MAX - asked.len()))
+        {
+            asked.push(host);
+            awaited.push(host);
+            puts.push(put(host));
+        }
         match timeout(HEDGE_AFTER, puts.next()).await {
-            Ok(Some(Some(host))) => holders.push(host.peer.clone()),
+            Ok(Some((host, is_stored))) => {
+                awaited.retain(|&other| other != host);
+                holders.extend(is_stored.then_some(host));
+            }
             Ok(None) => break,
-            Ok(Some(None)) | Err(_) => puts.extend(targets.next().map(put)),
+            Err(_) => drop(awaited.pop()),
         }
     }
-    holders
+    holders.into_iter().map(|host| hosts.hosts[host].peer.clone()).collect()
 }

@@ -21,13 +21,13 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 use crate::state::JobEntry;
-use crate::state::repair::routes::bundles;
 use crate::tasks::repair::job::JobRepair;
 use crate::tasks::repair::needs::Wanted;
 use crate::tasks::term::Term;
 use trimtab_replication::disks::{Disk, Disks};
 use trimtab_replication::moves::{Content, Move, plan};
 use trimtab_replication::queue::Urgency;
+use trimtab_replication::routes::bundles;
 
 /// Training needs the links too, and the next pass should come soon.
 const BYTES_PER_PASS: u64 = 128 << 20;

@@ -13,11 +13,12 @@ use trimtab_checkpoint::files::{DiskLimit, FileId, Source};
 use trimtab_protocol::replay::encode_job;
 
 use crate::inventory::Inventory;
-use crate::state::repair::routes::Route;
-use crate::tasks::repair::copier::{Action, Outcome, Work};
+use crate::tasks::repair::copier::{Action, Outcome, Purpose, Work};
 use crate::tasks::repair::job::{JobFiles, LoggedStep};
 use crate::tasks::term::Term;
 use trimtab_replication::queue::{Rank, Repair, Urgency};
+use trimtab_replication::routes::Route;
+use trimtab_replication::rule::Risk;
 
 /// One that lacks copies.
 pub(super) struct WholeForm {
@@ -51,12 +52,9 @@ pub(super) fn repairs(inventory: &Inventory, files: &JobFiles) -> Vec<Repair<Wor
                 inventory,
                 route: Route { source: worker, targets: Vec::new() },
                 action: Action::Store(whole_form.into()),
+                purpose: Purpose::Pass,
             };
-            repairs.push(work.ranked(Rank {
-                has_its_copies: true,
-                urgency: Urgency::WholeForm,
-                bytes_ahead,
-            }));
+            repairs.push(work.ranked(Rank::new(Risk::Misplaced, Urgency::WholeForm, bytes_ahead)));
             bytes_ahead += shard.file.bytes;
         }
     }
