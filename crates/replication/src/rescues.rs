@@ -166,8 +166,12 @@ impl Rescues {
                     && time.as_secs_f64() > LAG_FACTOR * scale * took.as_secs_f64()
             })
         };
+        // A repetition that advances began too late to be on time, and another would share the link of the first attempt.
+        let is_a_sound_repetition =
+            self.lags_of_files.contains_key(&files[0]) && now - rescue.progress.1 < LAG_MIN;
         let may_be_late = |left: Duration| {
             time > left
+                && !is_a_sound_repetition
                 && !rescue.is_on_time(left, now)
                 && self.awaited_by(sender).all(|(_, it)| it.target.as_ref() == Some(target))
         };

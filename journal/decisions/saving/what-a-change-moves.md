@@ -95,4 +95,4 @@ Changes 2 to 4 were fitted to the later code too, but are not ready.
 
 The changes that are not restored are kept as patches, in this order: [hurried saves](hurried-saves.patch), [early replays](early-replays.patch) and [the aims of repair](repair-aims.patch).
 The last was made for the repairer before [the reconciler](one-reconciler.md), and no longer applies as it is. The whole of its test is back, as an expected failure.
-With a spare, 6 or 7 of a leaver's 16 chunks reach two further disks. Without one, a single chunk reaches three. Aims alone would send a share twice over the newcomer's one link, unless its owner waits for the files.
+With a spare, 7 of a leaver's 16 chunks reach two further disks. Without one, a single chunk reaches three. Aims alone would send a share twice over the newcomer's one link, unless its owner waits for the files.

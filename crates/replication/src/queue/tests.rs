@@ -140,6 +140,19 @@ fn a_copy_that_is_about_to_arrive_is_sent_again_only_once_it_stands_still() {
     }
 }
 
+#[test]
+fn a_repetition_that_advances_is_not_repeated_beside_the_first_attempt() {
+    let (mut queue, began_at) = (RepairQueue::default(), Instant::now());
+    let [a, b] = ["a", "b"].map(|id| id.parse().unwrap());
+    let at = |seconds: u32| began_at + seconds * SECOND;
+    queue.add(last_copies(1..2, ["a", "c"], Urgency::NewestStep), began_at);
+    queue.begin(began_at);
+    assert!(queue.give_up_lagging(&a, at(25), 2, at(20)));
+    queue.add(last_copies(1..2, ["b", "d"], Urgency::NewestStep), at(20));
+    queue.begin(at(20))[0].repair.arrived_bytes.store(1 << 20, Relaxed);
+    assert_eq!([23, 24].map(|seconds| queue.give_up_lagging(&b, at(25), 2, at(seconds))), [false, true]);
+}
+
 #[derive(Clone, Debug)]
 enum Act {
     /// The origin, and each file's step, route and urgency.

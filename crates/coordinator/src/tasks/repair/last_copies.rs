@@ -191,13 +191,12 @@ pub(super) fn prioritize(
     }
     files.sort_by_cached_key(|&AtRisk { ref file, risk, urgency, .. }| {
         let job_bytes = newest_bytes.get(&file.job).copied().unwrap_or(0);
-        // All of the newest step is needed. If its largest files go first, no link idles at the end. But the leader reads the small ones
-        // from the leavers until they have arrived.
+        // All of the newest step is needed. If its largest files go first, no link idles at the end.
         let step = if urgency == Urgency::NewestStep { 0 } else { file.step };
         (
             Rank::new(risk, urgency, job_bytes),
             file.job.clone(),
-            Reverse((step, !file.kind.is_state(), file.bytes)),
+            Reverse((step, file.bytes)),
         )
     });
 }

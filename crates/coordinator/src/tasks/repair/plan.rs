@@ -164,7 +164,9 @@ pub(super) fn hand_overs(
         let (lagging, has_failed) = (queue.rescues().lagging_sender(file), queue.rescues().has_failed(file));
         // The same order joins that copy, and sends nothing twice.
         let arrival = arrival.map(|(_, route)| route).filter(|_| lagging.is_none() && !has_failed);
-        let sources = indices(arrival.map_or(leavers, |(from, _)| &from[..1]));
+        let mut sources = indices(arrival.map_or(leavers, |(from, _)| &from[..1]));
+        // The leader and its clients read from the first holder.
+        sources.reverse();
         let route = match content.names.iter().any(|it| queue.has_begun(it.wanted.file, inventory.begun_at)) {
             true => Route::default(),
             false => router.route(Lack {
