@@ -83,7 +83,7 @@
 | [Repeated steps](steps-repeated-after-a-submission.md) | A job trained on between its last save and the order that ended it. |
 | [Slow beside dead](a-slow-link-beside-dead-ones.md) | A slow host explained a dead link only if that was the first to be reported. |
 | [LG2](lg2-queued-beside-idle-spot-hosts.md) | A job that had lost three spot hosts stayed queued beside idle ones. |
-| [LG3](lg3-a-slow-holder-of-frozen-weights.md) | An idle host that only had frozen weights set a job's pace. |
+| [LG3](lg3-a-slow-holder-of-frozen-weights.md) | An idle host that only had frozen weights set a job's pace (open). |
 | [Busy disks](sound-hosts-with-busy-disks.md) | Sound hosts are left out when all disks slow down at once (open). |
 | [Narrow heads](a-threads-memory-with-narrow-heads.md) | The planner counted too little memory for a thread. |
 | [ST5](../../decisions/scheduling/time-spent-awake.md) | A leader that had stood still set its hosts aside, and a pause of the whole machine ended its term. |

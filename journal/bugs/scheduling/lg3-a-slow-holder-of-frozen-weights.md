@@ -1,4 +1,4 @@
-# LG3. An idle host that only had frozen weights set a job's pace
+# LG3. An idle host that only had frozen weights set a job's pace (open)
 
 **Found by** an independent tester of the core under faults, a model.
 
@@ -12,7 +12,7 @@
 
 **Cost.** A host's vitals have one more entry for each such holder.
 
-**What was left.** The tester's case still failed on real processes with this change: 8 steps in 10 s in place of 97, and nobody is blamed. That has not been traced, and the test above was not run without the change.
+**What is left.** The tester's case still fails on real processes with this change: 8 steps in 10 s in place of 97, and nobody is blamed. That has not been traced, and the test above was not run without the change.
 
-**Second fix.** No blame is needed if no save waits for that host. A listing that takes 100 ms or more, of a holder that has only frozen chunks, is believed for twenty times as long, and a minute at most. A step that is to last always gets a fresh one.
-The repairer counts those copies as before. In the simulator a delay of 150 ms left 121 of 163 steps a minute, and `nor_does_it_if_it_is_too_fast_to_be_blamed` demands three quarters.
+**A second fix that failed.** [This patch](lg3-fewer-listings.patch) believes a slow listing for twenty times as long as it took. With a delay of 150 ms, which had left 121 of 163 steps a minute, the job then kept three quarters or more.
+But with 1 s the test above fell from 144 steps to 49. Nobody was blamed any more, and something else still waited a second in each step. We suspect the commit, since that host is probably a witness too, and did not trace it.

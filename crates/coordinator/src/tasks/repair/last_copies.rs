@@ -193,10 +193,6 @@ pub(super) fn prioritize(
         let job_bytes = newest_bytes.get(&file.job).copied().unwrap_or(0);
         // All of the newest step is needed. If its largest files go first, no link idles at the end.
         let step = if urgency == Urgency::NewestStep { 0 } else { file.step };
-        (
-            Rank::new(risk, urgency, job_bytes),
-            file.job.clone(),
-            Reverse((step, file.bytes)),
-        )
+        (Rank::new(risk, urgency, job_bytes), file.job.clone(), Reverse((step, file.bytes)))
     });
 }
