@@ -57,3 +57,8 @@ Reading found three more, which those seeds did not reach.
 - With three copies and one stable host, `status` says that a copy is missing, and the pool's rule is met. That is intended, so it is now `Rule::in_full`.
 - A notice was content with any three staying holders, such as one stable and two spot hosts. A spot host now waits for the second stable copy while its notice lasts.
 - A log is content with any two hosts, since no job waits for one. That stays.
+
+## Checks
+
+A later build ran 300 fresh seeds, and none failed: 80 with `--departures` from 74,000, 120 with `--spot --gradient-log` from 75,000, and 100 with `--spot --slow-parts` from 76,000. The cases ST1 to ST5 held on real processes, in one run each.
+That build lacked only the last two changes of [the notice that just fits](../../bugs/saving/a-notice-that-the-bytes-just-fit.md), and had [a patch](../../bugs/scheduling/lg3-fewer-listings.patch) that was then taken back.
