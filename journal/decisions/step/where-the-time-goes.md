@@ -65,3 +65,8 @@ The peaks before the job ranged from 0.47 to 1.35 of the mean, and did not predi
 - The hosts mostly waited, for the slowest of the moment, since a microbatch needs all 128. Placing by the last step's speeds cannot follow that. Work must be dealt within a step, to whichever replica is free.
 - Arithmetic took 657 s of a thread's processor time, which is 1.5 times the limit. With no waiting the step would be within twice the limit, and after that only cheaper formats help.
 - On these machines today's formats cannot reach 78 tokens/s at all. Twice this release is 43.
+
+## The question for whole layers
+
+Do whole layers, dealt within the step, gain at least 1.15 times over `79db17ff` on the same machines, with their real links and neighbours? The rig has neither.
+Seven layers on 32 machines have the target's number of replicas for a layer, and its ratio of microbatches to layers. If that gains, one step at the full size gives the second table.
