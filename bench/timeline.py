@@ -36,7 +36,7 @@ def read(paths: list[str]) -> dict[tuple[str, int], list[Event]]:
 
 def ends_of_passes(events: list[Event]) -> list[int]:
     """A training pass ends with the norm of its gradient."""
-    marks = (it for it in events if it["name"] in ("norm", "backward"))
+    marks = (it for it in events if it["name"] in ("norm", "backward", "head"))
     return [
         next(run)["ts"] for name, run in itertools.groupby(marks, lambda it: it["name"]) if name == "norm"
     ]
