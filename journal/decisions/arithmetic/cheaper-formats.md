@@ -31,7 +31,19 @@ With AVX2 forced, the first three rules with kept values took 8.34 against 12.15
 
 Once gate and up come from 7 bits, keeping them gained almost nothing here. It should save about a tenth, by its multiply-adds. That process had the slowest head, and kept values also need fresh memory, so this needs idle cores.
 
-**No slice of abyss was timed against `79db17ff`, so the aim of 1.4 is not shown.** The last such figure was 0.8, and these rules alone would make it about 1.15 (modelled).
+## A slice of abyss
+
+Release builds of `79db17ff` and `c7b6bb37` took turns on 32 idle virtual cores of an AMD EPYC of family 25, with four jobs of eight cores side by side. A job had one layer of abyss with 16 routed experts,
+4,096 words and two steps of 49,152 tokens. The figures are tokens a second in the second step, without its evaluation. Both programs had spare memory for kept values, which `79db17ff` lacks in the real plan.
+
+| Program | By round | Over `79db17ff` |
+|---|---|---|
+| `79db17ff`, the mean of four jobs | 865; 948; 942 | 1 |
+| The default, the mean of two | 1,108; 1,269; 1,184 | **1.28, 1.34, 1.26** |
+| With `forward_factors = "int7"` too | 1,146; 1,401; 1,288 | 1.32, 1.48, 1.37 |
+| With `rules = 0`. It ended last, and so had the machine to itself for part of that step. | 991; 1,049; 1,038 | 1.15, 1.11, 1.10 |
+
+**So the aim of 1.4 in the worst round is missed.** The default also includes the cheaper checks of products. The real plan's memory was not timed.
 
 ## What they cost in loss
 
