@@ -279,5 +279,6 @@ fn a_lazy_bias_uses_its_slack_and_no_more_and_leaves_no_expert_cold() {
     // Nothing can correct what chance does to the last round.
     let chance = level.iter().map(|it| (it - 1.0).abs()).fold(0.0, f64::max) + 0.01;
     assert!(lazy.iter().all(|it| (0.3 - chance..1.1 + chance).contains(it)), "{lazy:?}");
+    assert!(lazy.iter().all(|&it| it < 1.18), "{lazy:?}");
     assert!((0..64).all(|expert| lazy[expert..].iter().step_by(64).sum::<f64>() > 0.75 * 20.0));
 }

@@ -17,4 +17,4 @@ That includes the fixes of E12 and SN2.
 
 **Later.** The weighted checksum [took the place of the plain one](../../decisions/arithmetic/one-checksum-and-long-spans.md), with a total for each piece of a product.
 
-**What remains.** Both checksums are modulo 2^32. Opposite errors in bit *b* of two sums still pass with a chance of about 2^(*b* - 31).
+**What remains.** The two checksums have since become [one for each piece](../../decisions/arithmetic/one-checksum-and-long-spans.md). It is modulo 2^32. Opposite errors in bit *b* of two sums still pass with a chance of about 2^(*b* - 31).

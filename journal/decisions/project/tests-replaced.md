@@ -927,3 +927,36 @@ All others are **as strict.**
 | Tests in `watch.rs`, `transfers.rs`, `spread_plan.rs`, `gradient_log.rs`, `rules.rs` and `test_data.py`, and the list of messages | They share setup, follow a new field, gain an assertion or are only formatted. |
 
 Neither objection has been met yet. The whole test of a replaced host is in `fbd7cd43`, and both faults are in the README.
+
+## Changes after `67ca4c03`
+
+A third independent reviewer, a model, who wrote none of them, read the changes to tests up to `e688ca6d`. It built nothing and ran no test. These **objections stood.**
+
+| Test | Its weakness | What would be as strict |
+|---|---|---|
+| `errors_that_cancel_in_the_checksum_are_caught`, which is unchanged | Its two rows cancelled in the plain checksum, so only the audit caught the flip. They do not cancel in the weighted one. No test now seems to need a product's calls of `audit`. | Rows whose weighted sum is zero, for each factor, and a failure without those calls. |
+| `a_lazy_bias_uses_its_slack_and_no_more_and_leaves_no_expert_cold` | A slack of 0.1 may leave 1.1 shares plus the level run's largest error, which nothing bounds. The author measured 1.17, but the manual promises the slack itself. | A fixed bound, and a manual that calls the slack an aim and gives the overshoot. |
+| `random_jobs_have_one_digest_on_any_replicas_of_whole_layers`, which is new | `e6a27613` halved its 24 seeds without a reason. | All 24. |
+
+**[One checksum](../arithmetic/one-checksum-and-long-spans.md) does not reopen E13, but is weaker within a piece.** E13's tests keep their patterns and limits, and by calculation no two sums share a weight.
+
+- Two equal errors were always caught below bit 31. In columns 17 and 18 of one row they now pass from bit 22.
+- A flipped operand spoils several sums, and passes with a chance of up to about 2^-17.
+- The weights no longer vary between panels or spans. So a lasting fault that cancels once does so in every full piece, as lanes 5 and 12 do with opposite errors of 2^21 in each sum. Only the sample finds that.
+
+[The manual](../../../docs/operations/integrity.md) describes the check truly, but omits the last point. E13's page still says "both checksums".
+
+**Both earlier objections are met.** The test of a replaced host is whole again, with its seeds and limits of 1 and 2, as an expected failure with a known issue.
+The job without a log is a plain test with the same limits. Its disks grew because admission asks for more, so jobs that were admitted earlier still restart often.
+
+All others are **as strict,** or accepted.
+
+| Change | Why it is accepted |
+|---|---|
+| The tests of repair moved to `crates/replication`. | All keep their limits. That of fair shares went with its mechanism, and `partners_that_leave_send_equal_parts_to_all_stable_hosts` demands as exact a split. |
+| The notice that just fits lost its mark. | Its body is the same. |
+| Under slack, an expert's mean load must exceed 0.75 shares, not 0.9. Rerouting must happen in some step, not in each. | The manual promises only 0.3 shares, and every digest is still compared. |
+| A fast replica's bound rose from 1.28 to 1.3. | That is the promised limit. |
+| Whole layers are checked as pipelines. | No earlier job is judged differently. |
+
+The three objections were then met as the reviewer asked. Nobody else has checked those three changes.

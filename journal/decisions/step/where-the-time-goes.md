@@ -70,3 +70,67 @@ The peaks before the job ranged from 0.47 to 1.35 of the mean, and did not predi
 
 Do whole layers, dealt within the step, gain at least 1.15 times over `79db17ff` on the same machines, with their real links and neighbours? The rig has neither.
 Seven layers on 32 machines have the target's number of replicas for a layer, and its ratio of microbatches to layers. If that gains, one step at the full size gives the second table.
+
+### Seven layers on 32 machines
+
+The job had no dense layer, 32,768 words and 1,048,576 tokens a step. Each program ran once on the same Zen 4 VMs, the new one first. That was a merge of whole layers, dealing, postponed gradients and the four rules of cheaper arithmetic, then with spans of 512.
+`79db17ff` was told to make stages of 16 hosts, as it does for abyss. Its own choice for this small model, four groups without a pipeline, was not timed.
+
+| | Step 1, s | Step 2, s | Computing in step 2, s | Sent by a host in a step, GB |
+|---|---|---|---|---|
+| `79db17ff` | 401 | 280 | 196 | 17.3 |
+| Whole layers | 256 | 218 | 143 | 4.4 |
+| Gain | 1.57 | **1.28** | 1.37 | |
+
+**So after the first step, all of the gain is in computing, and the share of waiting did not fall.** The head's two hosts were busy throughout, and all others waited for them. The planner had counted the head by its multiply-adds, which the cheaper rules do not touch, and now gives it half as much again.
+Step 2 was also still not committed 88 s after its norm. A host with only the head put its save off until a backward pass of experts, which it never has. That is fixed, but was not seen again on machines.
+
+## With whole layers
+
+This is again one first step of abyss, on 128 other VMs of the same kind, whose mean peaks were 1,409 and 2,796 GFLOP/s. The build had both fixes, and differed little from `7a53c9e0`.
+
+| | Seconds | Tokens/s a machine |
+|---|---|---|
+| The step, until its last arithmetic | **1,114** | 29.4 |
+| **The limit** with the cheaper rules, which need 3.8 GFLOP in 16 bits and 17.3 in bytes, and nothing twice | **291** | 112 |
+
+**The step takes 3.8 times its limit, and is 1.38 times as fast as that of `79db17ff`, where the target is 2.** The two ran on different machines.
+
+**This step was never saved.** The next one had begun when one host reported that it could not reach another, and the job started again from step 0. We were collecting traces from all machines at that time, which may have caused it.
+The machines' time had run out, so the cause is unknown, and no digest was seen at this size. Between a step's last arithmetic and its commit, one failed link among 128 hosts costs the whole step.
+
+| Phase, in seconds | Half of the hosts | 90% | The last |
+|---|---|---|---|
+| Weights have arrived | 20 | 21 | 22 |
+| First forward pass | 44 | 71 | 78 |
+| First backward pass | 141 | 177 | 196 |
+| Last forward pass | 832 | 857 | 869 |
+| Last arithmetic | 911 | 959 | **1,114** |
+
+**The long tail is now 155 s.** All gradients but the last host's had arrived at 979 s.
+
+| Up to the 90%, at 959 s | Share of the threads' time, % |
+|---|---|
+| Computing dense stages; experts | 34.0; 30.4 |
+| Checking; packing and adding | 1.4; 0.9 |
+| Waiting for hidden states; for their gradients | 6.0; 6.6 |
+| Waits that a sample ended, most of which are probably for those two as well | 10.0 |
+| Waiting for the step's gradients; for its weights | 6.7; 1.9 |
+| Some threads are idle while others have tasks | 1.7 |
+
+In 3,248 sampled waits the message was on its way for 19% of the time. The cores spent 58.5% in user space, 5.1% in the kernel and 32.4% idle, and 4.0% was stolen. The disks were busy for under 0.3%.
+A host sent 13 GB in place of 64. The fullest machine used 27.8 GiB in all.
+
+**Why the last was last.** h101, a replica of the first layer, was fast until about 750 s, and then lost 36 to 48% of its time to its neighbours. The first layer holds the whole window, and a backward pass must return to the replica that has the activations.
+So it worked off its microbatches alone for 138 s, while the other replicas were idle. Its layer computes each chunk again, for lack of memory, which makes that backward pass the dearest in the line.
+
+## What stands in the way
+
+| Of the 1,114 s | Seconds | What would remove it |
+|---|---|---|
+| The limit | 291 | Cheaper formats |
+| Computing beyond the limit | 330 | The backward pass of the dense stages takes 212 s, over twice their forward pass, although it is in bytes. The first layer's hosts repeat their forward pass, and the second runs cost the earlier formats an eighth. |
+| One slow replica at the end | 138 | Idle replicas should repeat a slow one's microbatches from their inputs. In the first layer those are only tokens. Replay after a loss needs the same mechanism. |
+| Filling and draining, waiting in between, and 22 s of other tasks | About 355 | Causal pieces. In the middle of the step the hosts are busy for 65 to 85% of the time, and whole runs of layers wait behind a slow one. |
+
+Even with no waiting, the step would take 2.1 times its limit. Twice `79db17ff` is 771 s on these machines, which needs the tail and three fifths of the other waiting to go, or less to compute.

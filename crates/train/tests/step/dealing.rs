@@ -40,7 +40,7 @@ async fn random_jobs_have_one_digest_on_any_replicas_of_whole_layers() {
         &[&[], &[], &["checks.one_in=1"]],
     ];
     let (mut redone, mut most_replicas) = (0, 0);
-    for seed in 0..std::env::var("TRIMTAB_JOBS").map_or(12, |count| count.parse().unwrap()) {
+    for seed in 0..std::env::var("TRIMTAB_JOBS").map_or(24, |count| count.parse().unwrap()) {
         let draw = |index, count: usize| Random::new(seed, "whole layers").bits(index) as usize % count;
         let chosen = (0..).zip(choices).flat_map(|(index, of_key)| of_key[draw(index, of_key.len())]);
         let overrides = Vec::from_iter(chosen.copied().chain([WHOLE, "steps=2"]));

@@ -254,7 +254,7 @@ mod tests {
         }
     }
 
-    /// The two rows cancel in the checksum, so it expects zero whatever the other factor holds.
+    /// The two rows cancel in a plain sum, which would expect zero whatever the other factor holds.
     #[test]
     fn errors_that_cancel_in_the_checksum_are_caught() {
         let (products, mut factors) =
@@ -270,6 +270,40 @@ mod tests {
             product(products.path, left, flipped).is_none_or(|it| it == expected),
             "a wrong product has passed"
         );
+    }
+
+    /// Four rows cancel in the weighted sums of one factor, so only the audit can find a flip in the other.
+    #[test]
+    fn a_flip_is_caught_where_the_other_factors_weighted_sums_are_zero() {
+        let products = Products { path: Path::PORTABLE, rounding: Rounding::Int16 };
+        let pack = |rows: &[f32]| {
+            let mut factors = <(Left, Right)>::default();
+            let columns = Vec::from_iter((0..DEPTH * PANEL).map(|at| rows[at % PANEL]));
+            factors.0.pack(
+                products,
+                View::new(&rows.iter().flat_map(|&it| [it; DEPTH]).collect::<Vec<_>>(), DEPTH),
+            );
+            factors.1.pack(products, View::new(&columns, PANEL));
+            factors
+        };
+        let ones = pack(&[1.0; PANEL]);
+        for side in [0, 1] {
+            let mut factors = [ones.0.all().0, ones.1.all().0];
+            let weights = Weights::of(&factors[side].shape).low.map(f32::to_bits);
+            let pairs = Vec::from_iter((0..PANEL).flat_map(|a| (0..a).map(move |b| [a, b])));
+            let sum = |pair: &[usize; 2]| weights[pair[0]] + weights[pair[1]];
+            let equal =
+                |plus| pairs.iter().find(|&it| it != plus && sum(it) == sum(plus)).map(|it| (plus, it));
+            let ((plus, minus), mut signs) = (pairs.iter().find_map(equal).unwrap(), [0.0; PANEL]);
+            (signs[plus[0]], signs[plus[1]], signs[minus[0]], signs[minus[1]]) = (1.0, 1.0, -1.0, -1.0);
+            let cancelling = pack(&signs);
+            factors[side] = [cancelling.0.all().0, cancelling.1.all().0][side];
+            assert!(product(products.path, factors[0], factors[1]).is_some());
+            let mut words = factors[1 - side].words.to_vec();
+            words[0] = f32::from_bits(words[0].to_bits() ^ 1 << 8);
+            factors[1 - side].words = &words;
+            assert!(product(products.path, factors[0], factors[1]).is_none(), "side {side} has passed");
+        }
     }
 
     thread_local! {
