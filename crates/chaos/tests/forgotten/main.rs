@@ -2,6 +2,7 @@
 
 mod identity;
 mod known_issues;
+mod late_findings;
 mod majority;
 mod orders;
 mod random;

@@ -48,6 +48,7 @@ pub(crate) async fn to_the_leader(
             // An administrator needs these to get the majority back. Their answers say that they may be stale.
             let needs_majority =
                 !["/v1/hosts", "/v1/authority"].iter().any(|it| request.uri().path().starts_with(it));
+            let losses_found = leader.losses_found();
             let mut response = match leader.check_has_revision(revision_in(request.headers())) {
                 Ok(()) => next.run(request).await,
                 Err(refusal) => ApiError::from(refusal).into_response(),
@@ -58,6 +59,7 @@ pub(crate) async fn to_the_leader(
                 leader.confirm_together().await?;
                 if needs_majority {
                     leader.check_majority()?;
+                    leader.check_no_loss_since(losses_found)?;
                 }
             }
             Ok(response)

@@ -327,6 +327,7 @@ impl State {
     }
 
     fn doubt_every_job(&mut self) {
+        self.register.losses_found += 1;
         self.forget_fences();
         for JobEntry { live, .. } in self.jobs.values_mut() {
             live.was_current |= live.is_current;

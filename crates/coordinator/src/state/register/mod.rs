@@ -102,6 +102,8 @@ pub(crate) struct Register {
     has_heard_every_host: bool,
     /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
     pub cleared_lapses: u64,
+    /// How often this term has found that the store had lost changes.
+    pub losses_found: u64,
     /// Whether `head` is known to be on the hosts' disks.
     pub is_spread: bool,
     /// The known hosts that this term has found without any revision, and which have thus lost their disks.
