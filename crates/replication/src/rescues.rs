@@ -34,6 +34,11 @@ pub(crate) struct Rescue {
 }
 
 impl Rescue {
+    /// The sender is among them even if it is only being drained, since its link is taken.
+    fn hosts(&self) -> impl Iterator<Item = &HostId> {
+        self.leavers.iter().chain([&self.sender])
+    }
+
     fn missing_bytes(&self) -> u64 {
         self.files[0].bytes.saturating_sub(self.arrived_bytes.load(Relaxed))
     }
@@ -101,13 +106,13 @@ impl Rescues {
     }
 
     pub(crate) fn begin(&mut self, turn: Turn, rescue: Rescue) {
-        rescue.leavers.iter().for_each(|id| _ = self.by_leaver.entry(id.clone()).or_default().insert(turn));
+        rescue.hosts().for_each(|id| _ = self.by_leaver.entry(id.clone()).or_default().insert(turn));
         self.under_way.insert(turn, rescue);
     }
 
     fn take(&mut self, turn: &Turn) -> Option<Rescue> {
         let rescue = self.under_way.remove(turn)?;
-        rescue.leavers.iter().for_each(|id| _ = self.by_leaver.get_mut(id).map(|it| it.remove(turn)));
+        rescue.hosts().for_each(|id| _ = self.by_leaver.get_mut(id).map(|it| it.remove(turn)));
         Some(rescue)
     }
 
@@ -119,8 +124,8 @@ impl Rescues {
             return self.failed.extend(files);
         }
         let bytes = files[0].bytes.max(1);
-        for leaver in leavers.into_iter().filter(|_| is_paced) {
-            *self.delivered_bytes.entry(leaver).or_default() += bytes;
+        for host in BTreeSet::from_iter(leavers.iter().chain([&sender])).into_iter().filter(|_| is_paced) {
+            *self.delivered_bytes.entry(host.clone()).or_default() += bytes;
         }
         if let Some(target) = target {
             self.timings.entry(sender).or_default().insert(bytes.ilog2(), (target, bytes, now - began_at));
@@ -134,9 +139,10 @@ impl Rescues {
         ends_at: Instant,
         targets: usize,
         now: Instant,
-    ) -> Vec<(Turn, Vec<FileId>)> {
-        let mut own =
-            Vec::from_iter(self.awaited_by(sender).filter(|(_, it)| it.sender == *sender).map(|it| *it.0));
+    ) -> Vec<(Turn, HostId, Vec<FileId>)> {
+        // A sender without a notice has no deadline, so the leavers that wait for it judge its copies.
+        let is_own = |it: &Rescue| it.sender == *sender || !it.leavers.contains(&it.sender);
+        let mut own = Vec::from_iter(self.awaited_by(sender).filter(|(_, it)| is_own(it)).map(|it| *it.0));
         for turn in &own {
             let Rescue { arrived_bytes, progress, .. } =
                 self.under_way.get_mut(turn).expect("it is under way");
@@ -147,9 +153,9 @@ impl Rescues {
         own.retain(|turn| self.lags(&self.under_way[turn], ends_at, targets, now));
         let take = |turn: Turn| {
             let Rescue { files, sender, target, .. } = self.take(&turn)?;
-            self.lags_of_files.entry(files[0].clone()).or_default().push(sender);
+            self.lags_of_files.entry(files[0].clone()).or_default().push(sender.clone());
             *self.lags_of_targets.entry(target?).or_default() += 1;
-            Some((turn, files))
+            Some((turn, sender, files))
         };
         own.into_iter().filter_map(take).collect()
     }
@@ -176,7 +182,7 @@ impl Rescues {
                 && self.awaited_by(sender).all(|(_, it)| it.target.as_ref() == Some(target))
         };
         time >= LAG_MIN
-            && targets * leavers.len() > 1
+            && targets * BTreeSet::from_iter(rescue.hosts()).len() > 1
             && self.lags_of_files.get(&files[0]).map_or(0, Vec::len) < LAGS_PER_FILE_MAX
             && (leavers.iter().any(is_far_behind)
                 || ends_at.checked_duration_since(now).is_some_and(may_be_late))

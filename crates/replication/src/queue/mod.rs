@@ -360,7 +360,7 @@ impl<Work> RepairQueue<Work> {
         now: Instant,
     ) -> bool {
         let lagging = self.rescues.take_lagging(sender, ends_at, targets, now);
-        for (turn, files) in &lagging {
+        for (turn, sender, files) in &lagging {
             self.sends.entry(Some(sender.clone())).or_default().remove(turn);
             let destinations = self.destinations.entry(Origin::Notice).or_default();
             files.iter().for_each(|file| drop(destinations.remove(file)));

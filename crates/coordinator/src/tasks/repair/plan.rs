@@ -154,9 +154,11 @@ pub(super) fn hand_overs(
     for mut content in contents {
         let place = place(&content);
         let &AtRisk { risk, urgency, ref leavers, is_paced, .. } = &files[place];
+        // A holder that is being drained may get its notice a moment after the others.
+        let goes = |id: &HostId| leavers.contains(id) || inventory.host(id).is_some_and(|it| it.draining);
         let arrival = (content.names.iter().enumerate().filter(|_| risk.is_of_a_last_copy()))
             .find_map(|(index, name)| Some((index, arrivals.get(name.wanted.file)?)))
-            .filter(|(_, (from, _))| from.first().is_some_and(|it| leavers.contains(it)));
+            .filter(|(_, (from, _))| from.first().is_some_and(goes));
         content.names.swap(0, arrival.map_or(0, |(index, _)| index));
         let (file, queue) = (content.first().file, term.copier.queue());
         let is_linked =
