@@ -33,6 +33,8 @@ const LINK_EXCESS_SEVERE_S: f64 = 0.06;
 const LINK_EXCESS_WITHIN_A_MACHINE_S: f64 = 0.2;
 /// With fewer, there is no link that the suspect has no part in.
 const MACHINES_COMPARED_MIN: usize = 3;
+/// A link that is so many times slower than another explains that one's delays: its peers wait, and then send all at once.
+const LINK_OVERSHADOWED_FROM: f64 = 20.0;
 const SLOW_ROUND_TRIPS_MIN: usize = 3;
 /// TCP waits at least this long before it sends a lost packet again.
 const RETRANSMISSION_MIN_S: f64 = 0.2;
@@ -374,12 +376,16 @@ fn slow_links(hosts: &[Reading], stopped: &ByRank, compares_machines: bool) -> B
     let excess_min_s = if compares_machines { LINK_EXCESS_MIN_S } else { LINK_EXCESS_WITHIN_A_MACHINE_S };
     let mild_from_s = healthy_max(mean_by_end(&trips).into_iter());
 
-    let mut found = ByRank::new();
+    let (mut found, mut slowest_s) = (ByRank::new(), 0.0);
     while 2 * found.len() < hosts.len() {
         let means = mean_by_end(&trips);
         let Some((&worst, &mean_s)) = means.iter().max_by(|left, right| left.1.total_cmp(right.1)) else {
             break;
         };
+        slowest_s = mean_s.max(slowest_s);
+        if LINK_OVERSHADOWED_FROM * mean_s < slowest_s {
+            break;
+        }
         let own: Vec<_> = trips.extract_if(.., |(ends, _)| ends.contains(&worst)).collect();
         let Some(usual_s) = median(mean_by_end(&trips).into_values()) else { break };
         let slow_from_s = (LINK_SLOWER_MIN * usual_s).max(usual_s + excess_min_s);
