@@ -18,14 +18,15 @@ const DROPLESS: &str = "balance.capacity_factor=inf";
 
 /// Each step's digest, and the counts of recomputed microbatches that are not 0.
 fn run(seed: u64, overrides: &[&str], triggers: &[Trigger]) -> (Vec<String>, Vec<u64>) {
-    run_and_count_repeats(seed, overrides, triggers).0
+    run_and_count_repeats(seed, overrides, triggers, false).0
 }
 
-/// The same, with the number of steps that were begun again.
+/// The same, with the number of steps that were begun again. The triggers may be made to count from the start of a step.
 fn run_and_count_repeats(
     seed: u64,
     overrides: &[&str],
     triggers: &[Trigger],
+    counts_from_a_start: bool,
 ) -> ((Vec<String>, Vec<u64>), usize) {
     let mut scenario = Scenario { hosts_wanted: HOSTS, ..Scenario::clean(IN_GROUPS) };
     (scenario.layout.host_count, scenario.layout.copies) = (HOSTS + 2, 3);
@@ -34,6 +35,10 @@ fn run_and_count_repeats(
     Simulator::new().unwrap().run_script(seed, &scenario, overrides, |cluster: &mut Scripted<'_>| {
         cluster.answers_while_computing = true;
         cluster.wait_until("it is under way", |it| it.committed_step() >= Some(3));
+        if counts_from_a_start {
+            let step = cluster.newest_step_begun();
+            cluster.poll_until("the next step begins", 1, |it| it.newest_step_begun() > step);
+        }
         triggers.iter().for_each(|&trigger| assert!(cluster.await_trigger(trigger, 60_000).is_some()));
         let seen = |cluster: &Scripted<'_>| {
             let history = cluster.recorder().history();
@@ -58,10 +63,29 @@ fn only_the_lost_hosts_group_has_its_microbatches_computed_again() {
     assert!(none.is_empty());
     for disruption in [Disruption::Kill, Disruption::Freeze] {
         let trigger = Trigger { disruption, ..kill_in_the_backward_pass() };
-        let (outcome, repeats) = run_and_count_repeats(1, &[DROPLESS], &[trigger]);
-        // The step before is interrupted too if it is still being saved.
-        assert!((1..=2).contains(&repeats), "{disruption:?}: {repeats}");
-        assert_eq!(outcome, (clean.clone(), vec![MICROBATCHES / 4; repeats]), "{disruption:?}");
+        (1..9u64).into_par_iter().for_each(|seed| {
+            let ((digests, recomputed), repeats) =
+                run_and_count_repeats(seed, &[DROPLESS], &[trigger], false);
+            // The step before is interrupted too if it is still being saved.
+            assert!((1..=2).contains(&repeats), "{disruption:?}, seed {seed}: {repeats}");
+            assert_eq!((digests, recomputed.len()), (clean.clone(), repeats), "{disruption:?}, seed {seed}");
+            // In the last one, a group that has stood still may lack other groups' weights, and then cannot go on.
+            assert!(
+                repeats == 1 || recomputed[0] == MICROBATCHES / 4,
+                "{disruption:?}, seed {seed}: {recomputed:?}"
+            );
+        });
+        // When the last host begins its backward pass, all have their weights.
+        (1..9u64).into_par_iter().for_each(|seed| {
+            let last = Trigger { skip: HOSTS - 1, ..trigger };
+            let (outcome, repeats) = run_and_count_repeats(seed, &[DROPLESS], &[last], true);
+            assert!((1..=2).contains(&repeats), "{disruption:?}, seed {seed}: {repeats}");
+            assert_eq!(
+                outcome,
+                (clean.clone(), vec![MICROBATCHES / 4; repeats]),
+                "{disruption:?}, seed {seed}"
+            );
+        });
     }
 }
 

@@ -270,6 +270,10 @@ fn a_job_is_not_refused_for_the_disk_space_that_it_has_taken_itself() {
     let submit = "submit job.toml --id kept --dir pool --hosts 2 --set save.keep_every=1 --set steps=60";
     let mut hosts = pool_with(&workspace, "--disk-mib 20");
     hosts.truncate(2);
+    // The two may have been most of the voters.
+    wait_until("two hosts to be forgotten", || {
+        workspace.try_run("drain h2 h3 --forget --dir pool").status == Some(0)
+    });
     workspace.run(submit);
     wait_until("the hosts to be too full for another such job", || {
         workspace
