@@ -960,3 +960,16 @@ All others are **as strict,** or accepted.
 | Whole layers are checked as pipelines. | No earlier job is judged differently. |
 
 The three objections were then met as the reviewer asked. Nobody else has checked those three changes.
+
+## Two tests that assumed too much
+
+**`only_the_lost_hosts_group_has_its_microbatches_computed_again`** failed on its one seed when other changes shifted its timing. Its loss came early in a step, while one host had stood still and had not read two other groups' weights.
+That group cannot go on, which costs only time. With the same trigger, half of eight seeds lose a further group so. We did not count that share in an earlier build.
+
+An independent reviewer, a model, agreed that the test was wrong, and rejected our first replacement, which allowed a share of such seeds. It proposed to kill only once every host has its weights, and to keep the old equality.
+The test now does that on eight seeds. It also keeps the old trigger on eight, for the digests and the step before. No test now demands that a group which is still in its forward pass finishes. The reviewer did not see the final form.
+
+**`a_job_is_not_refused_for_the_disk_space_that_it_has_taken_itself`** killed two of four hosts to make a small pool. In one of 33 crowded runs, and once in the suite, the rest were no majority, and the pool rightly refused to answer.
+It now forgets the two. Nobody else has checked that change.
+
+`a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one` failed once, at a load of about 120, and its message was lost. It then passed over 130 crowded runs, so its cause is unknown.
