@@ -17,6 +17,8 @@ pub struct ModelDescription {
     pub stages: Vec<Stage>,
     /// The stage whose weights the head computes with, beside those of the last. It is the first if embeddings are tied.
     pub head_stage: usize,
+    /// The part of that stage's [`Stage::weights_bytes`] that only the last stage's hosts need.
+    pub head_weights_bytes: u64,
     /// Each routed expert that is trained is one chunk of this size.
     pub expert: ChunkSize,
     /// By MoE layer, whether its routed experts are frozen.

@@ -155,6 +155,7 @@ impl NativeJob<'_> {
         let saved_layer_bytes = 2 * SavedMatrix::row_bytes(self.precision, hidden)
             + saved_attention_bytes_per_token(self.model, self.precision);
         let layer_scratch_bytes = self.layer_scratch_bytes_per_token(dense_layers);
+        let head_weights_bytes = linear_bytes([products; 2], vocab, hidden);
         let stage = |stage: usize| {
             let is_head = stage == moe_layers;
             let layers = if stage == 0 { dense_layers + 1 } else { usize::from(!is_head) };
@@ -164,7 +165,7 @@ impl NativeJob<'_> {
                 _ => chunk_size(chunk.len()),
             };
             let weights_bytes = layout.stages[stage].tensors().iter().map(tensor_bytes).sum::<usize>()
-                + if stage == layout.head.0 { linear_bytes([products; 2], vocab, hidden) } else { 0 };
+                + if stage == layout.head.0 { head_weights_bytes } else { 0 };
             let [scratch_bytes_per_token, scratch_bytes] = match stage {
                 _ if is_head => [0, head_scratch_bytes(self, vocab, hidden, is_head_frozen)],
                 0 => [self.layer_scratch_bytes_per_token(0).max(layer_scratch_bytes), 0],
@@ -193,6 +194,7 @@ impl NativeJob<'_> {
             dense_macs_per_token: stages.iter().map(|stage| stage.macs_per_token).sum(),
             stages,
             head_stage: layout.head.0,
+            head_weights_bytes: head_weights_bytes as u64,
             expert: chunk_size(layout.expert.parameters()),
             frozen_experts: layout.frozen_experts.clone(),
             freezes_experts_in_f32: self.model.frozen_in_f32 == Some(FrozenInF32::All),

@@ -56,6 +56,9 @@ Only the first three rows are guaranteed. Each host spends the rest in this orde
 The last point matters because the guarantee is for the worst case. If the head stalls, every layer holds the whole window, but in a normal step the last holds a fifth of it.
 With a fixed part of their own, kept values had 1.3 to 3.1 GB on a host of one layer, and none on a host of two. A late host now has about 8 and 5 GB for them.
 
+**With tied embeddings, the first layer's hosts used to arrange the head's matrix,** which they never use, and once more to check that. It took 2.1 GB, and on 128 hosts they recomputed every chunk for lack of it.
+Only the last stage's hosts do so now. The planner also counts gate and up values at their real size, where it had assumed `f32`.
+
 ### Room, against hosts that slow down
 
 The first plan gave each replica a tenth more room than its share. Then 128 real machines showed neighbours taking up to 45% of a host's time, for minutes. An early layer holds nearly the whole window,
@@ -142,8 +145,6 @@ The turn of a step took about 40 s there, of which the gradients had 25 and the 
 
 ## What is left
 
-- The planner counts gate and up values in `f32`, also for jobs that keep them as bytes. Hosts count the real size, so only the estimates are off.
-- With tied embeddings, the first layer's hosts arrange the head's matrix, which they never use, and once more to check that. It takes 2.1 GB, and on 128 hosts they recompute every chunk for lack of it.
 - A host of two layers recomputes every chunk, and arranges one layer's experts for each use. By the planner's costs that makes it about a fifth slower. Its working copies, 3.2 GB, serve only the next difference and the checks.
 - The first step's cuts know no speeds.
 

@@ -286,13 +286,18 @@ impl<'a> MemoryModel<'a> {
         let (chunk_tokens, head) = (self.chunk_tokens(), model.moe_layers());
         let (tokens, hidden) = (chunk_tokens * layout.chunks_in(0) as u64, model.hidden as u64);
         let (asked, one_in) = (self.job.spec.parallelism.recompute, self.job.spec.checks.one_in);
-        // A stage's working copies with their arrangement, and its sums.
-        let dense_bytes = |stage: usize| {
-            let trained = self.trained_stage_parameters[stage];
-            let weights_bytes = self.frozen_stage_bytes[stage] + model.stages[stage].weights_bytes;
-            [weights_bytes + trained * self.copy_bytes(), trained * SUM_BYTES]
-        };
+        let kept_bytes_per_token = (model.top_k * self.job.native().kept_bytes_per_row()) as u64;
         let of_layer = |layer: usize| {
+            let arranged_bytes = |stage: usize| {
+                let is_head_unused = stage == model.head_stage && layer != head;
+                model.stages[stage].weights_bytes - u64::from(is_head_unused) * model.head_weights_bytes
+            };
+            // A stage's working copies with their arrangement, and its sums.
+            let dense_bytes = |stage: usize| {
+                let trained = self.trained_stage_parameters[stage];
+                let weights_bytes = self.frozen_stage_bytes[stage] + arranged_bytes(stage);
+                [weights_bytes + trained * self.copy_bytes(), trained * SUM_BYTES]
+            };
             let [least_bytes, stored_bytes] = [asked != Some(false), asked == Some(true)]
                 .map(|recompute| self.saved_bytes_per_token(&(layer..layer + 1), recompute));
             let stages = BTreeSet::from([layer, if layer == head { model.head_stage } else { layer }]);
@@ -314,7 +319,7 @@ impl<'a> MemoryModel<'a> {
             let checking_bytes = chunk_tokens * sample_bytes;
             let at_once = threads.min(plan.chunks_at_once) as u64;
             // A second arrangement of the dense weights checks the first.
-            let second_bytes = stages.iter().map(|&it| model.stages[it].weights_bytes).max().unwrap_or(0);
+            let second_bytes = stages.iter().map(|&it| arranged_bytes(it)).max().unwrap_or(0);
             let chunk_bytes = least_bytes.max(F32_BYTES * hidden) + rows_bytes;
             let routing_bytes = (layout.balance_groups * model.experts) as u64 * STATISTICS_BYTES_PER_EXPERT;
             LayerBytes {
@@ -330,7 +335,7 @@ impl<'a> MemoryModel<'a> {
                     + second_bytes,
                 microbatch: tokens * (chunk_bytes + sample_bytes / one_in) + routing_bytes,
                 checked: tokens * (chunk_bytes + sample_bytes) + routing_bytes,
-                kept: experts.min(1) * tokens * (model.top_k * 8 * self.job.spec.model.expert_width) as u64,
+                kept: experts.min(1) * tokens * kept_bytes_per_token,
                 stored: tokens * stored_bytes.saturating_sub(least_bytes),
             }
         };

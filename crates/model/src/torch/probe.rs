@@ -264,6 +264,7 @@ impl Probe {
             top_k: model.top_k,
             stages,
             head_stage: 0,
+            head_weights_bytes: 0,
             expert: chunk_size([expert, self.expert_optimizer_values]),
             frozen_experts: vec![false; model.layers],
             freezes_experts_in_f32: false,

@@ -102,10 +102,13 @@ impl LoadedStage {
         stage: usize,
         copies: Vec<Arc<WorkingCopy>>,
         keep: bool,
+        has_head: bool,
     ) -> Result<Self, TaskError> {
         let sums = empty_sums(&copies);
-        let arrange =
-            Box::new(move |parameters: &_, directions| engine.load_stage(stage, parameters, directions));
+        let arrange = Box::new(move |parameters: &_, directions| match has_head {
+            true => engine.load_stage(stage, parameters, directions),
+            false => engine.load_stage_without_head(stage, parameters, directions),
+        });
         let directions = if keep { Directions::Both } else { Directions::Neither };
         let weights = Guarded::new(Parameters::new(copies), Some(directions), arrange)?;
         Ok(Self { weights: Arc::new(weights), sums: Arc::new(sums) })

@@ -193,7 +193,10 @@ impl Replicas {
                 let copies = context.pool.try_map(task, sources, Source::into_copy).await.map_err(here)?;
                 let (all, plan) = (copies.clone(), &context.placement.parallelism);
                 let keep = plan.memory.keeps_stages_loaded(plan.pipeline_stages > 1);
-                let loaded = context.pool.run(task, move || LoadedStage::new(engine, stage, all, keep)).await;
+                let has_head =
+                    context.holders.of_stage(context.model().moe_layers()).contains(&(context.rank as u32));
+                let load = move || LoadedStage::new(engine, stage, all, keep, has_head);
+                let loaded = context.pool.run(task, load).await;
                 (copies, model.stages[stage].set(Some(loaded.map_err(here)?)).is_ok())
             }
             Bucket::Experts(layer) => {
