@@ -134,3 +134,8 @@ So it worked off its microbatches alone for 138 s, while the other replicas were
 | Filling and draining, waiting in between, and 22 s of other tasks | About 355 | Causal pieces. In the middle of the step the hosts are busy for 65 to 85% of the time, and whole runs of layers wait behind a slow one. |
 
 Even with no waiting, the step would take 2.1 times its limit. Twice `79db17ff` is 771 s on these machines, which needs the tail and three fifths of the other waiting to go, or less to compute.
+
+## The question for a step's turn
+
+No step of whole layers has been seen saved on machines since the fix of the late commit, and a step's turn took about 40 s there, where the event model assumes 12.
+Are steps saved promptly, what does the turn consist of on real links, and which code do Zen 4's cores spend their time in? The rig has neither those links nor that processor. Seven layers on 32 machines answer that in three steps.
