@@ -7,7 +7,6 @@ which last until the job has gone on, and takes any spot hosts or one stable hos
 rerouting must be that of one host that met no fault. It exits with 1 if a promise was broken.
 """
 
-import argparse
 import itertools
 import json
 import random
@@ -24,7 +23,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from pool import Node, isolate, now, sh
+from pool import Node, begin, new_parser, now, sh
 from spot import PATIENCE, RECOVERY, crash, leader, narrow_links
 from spot_pool import BUILT_IN, PYTORCH, SpotPool, Verdicts, within
 
@@ -304,10 +303,7 @@ def run(pool: SpotPool, faults: list[Fault], rounds: int, steps: int) -> Verdict
 
 
 def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("program", type=Path)
-    parser.add_argument("seed", type=int)
-    parser.add_argument("folder", type=Path, help="for the job file, the record and the logs")
+    parser = new_parser(__doc__)
     parser.add_argument("--rounds", type=int, default=12)
     parser.add_argument("--steps", type=int, default=0, help="the fewest; the load is judged from 100 on")
     parser.add_argument("--only", default="", help="a pattern for the faults' names")
@@ -315,9 +311,7 @@ def main() -> bool:
     parser.add_argument("--mbit", type=int, default=10_000, help="narrows each host's link")
     parser.add_argument("--pytorch", action="store_true", help="the job brings its own model")
     parser.add_argument("--upgrade", action="store_true", help="each restart also upgrades that process")
-    options = parser.parse_args()
-    isolate()
-    draw.seed(options.seed)
+    options = begin(parser, draw)
     pool = MixedPool(options.program.resolve(), options.folder, PYTORCH if options.pytorch else BUILT_IN, 4)
     narrow_links(pool, options.mbit)
     if options.upgrade:

@@ -7,13 +7,12 @@ a round of that script's faults follows each restart. Every record must be that 
 It exits with 1 if a promise was broken.
 """
 
-import argparse
 import sys
 import traceback
 from pathlib import Path
 
 from midstep import FAULTS, JOB, draw, draw_job, last_checks, play, saves
-from pool import Node, isolate
+from pool import Node, begin, new_parser
 from spot import PATIENCE, RECOVERY, give_notice
 from spot_pool import BUILT_IN, PYTORCH, SpotPool, Verdicts, report, within
 
@@ -72,17 +71,11 @@ def run(pool: UpgradedPool, has_faults: bool) -> Verdicts:
 
 
 def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("earlier", type=Path)
-    parser.add_argument("program", type=Path)
-    parser.add_argument("seed", type=int)
-    parser.add_argument("folder", type=Path, help="for the job file, the record and the logs")
+    parser = new_parser(__doc__, "earlier")
     parser.add_argument("--faults", action="store_true", help="harms the pool while it has both builds")
     parser.add_argument("--set", action="append", default=[], help="a key of the job, in place of its draw")
     parser.add_argument("--pytorch", action="store_true", help="the job brings its own model")
-    options = parser.parse_args()
-    isolate()
-    draw.seed(options.seed)
+    options = begin(parser, draw)
     model = PYTORCH if options.pytorch else BUILT_IN
     pool = UpgradedPool(options.earlier.resolve(), options.program.resolve(), options.folder, model)
     pool.write_job(draw_job(options.pytorch), options.set)

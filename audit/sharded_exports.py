@@ -6,7 +6,6 @@ An export must have the bytes of one that met no fault, or fail and leave nothin
 The restored job must go on with the digests of one host. It exits with 1 if a promise was broken.
 """
 
-import argparse
 import hashlib
 import random
 import shutil
@@ -18,7 +17,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from pool import isolate, sh
+from pool import begin, new_parser, sh
 from spot import PATIENCE, leader, vanish
 from spot_pool import BUILT_IN, SpotPool, Verdicts, report, within
 
@@ -137,14 +136,9 @@ def run(pool: SpotPool, rounds: int) -> Verdicts:
 
 
 def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("program", type=Path)
-    parser.add_argument("seed", type=int)
-    parser.add_argument("folder", type=Path, help="for the record and the logs")
+    parser = new_parser(__doc__)
     parser.add_argument("--rounds", type=int, default=4)
-    options = parser.parse_args()
-    isolate()
-    draw.seed(options.seed)
+    options = begin(parser, draw)
     return report(run(SpotPool(options.program.resolve(), options.folder, BUILT_IN, 3), options.rounds))
 
 

@@ -7,7 +7,6 @@ The seed orders the episodes and draws their victims. After each, both jobs must
 and every job must get its copies back and pass `verify`. It exits with 1 if a promise was broken.
 """
 
-import argparse
 import json
 import random
 import re
@@ -22,7 +21,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from pool import Node, isolate, now, sh
+from pool import Node, begin, new_parser, now, sh
 from spot_pool import BUILT_IN, KEEP_EVERY, PYTORCH, SpotPool, Verdicts, report, within
 
 JOBS = {"two": ["save.snapshot_every=4"], "three": ["save.copies=3", "save.every=3"]}
@@ -509,19 +508,14 @@ def run(pool: SpotPool, episodes: list[Episode]) -> Verdicts:
 
 
 def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("program", type=Path)
-    parser.add_argument("seed", type=int)
-    parser.add_argument("folder", type=Path, help="for the record and the logs")
+    parser = new_parser(__doc__)
     parser.add_argument("--only", default="", help="a pattern for the episodes' names")
     parser.add_argument("--part", default="1/1", help="K/N plays every Nth episode, from the Kth on")
     parser.add_argument("--pytorch", action="store_true", help="the jobs bring their own model")
     parser.add_argument("--stable", type=int, default=3, help="the number of stable hosts, from 2 on")
     parser.add_argument("--mbit", type=int, help="narrows each host's link, so that repairs take a while")
     parser.add_argument("--set", action="append", default=[], help="a further line of the job file")
-    options = parser.parse_args()
-    isolate()
-    draw.seed(options.seed)
+    options = begin(parser, draw)
     episodes = [it for it in EPISODES if re.search(options.only, it.__name__)]
     episodes = [it for it in episodes if options.stable >= 3 or it not in NEED_THREE_STABLE]
     draw.shuffle(episodes)

@@ -7,7 +7,6 @@ With `--earlier`, that build begins the job and gives the answers, and the job g
 It exits with 1 if a promise was broken, or if the job never had whole layers.
 """
 
-import argparse
 import re
 import signal
 import sys
@@ -19,7 +18,7 @@ from functools import partial
 from pathlib import Path
 
 from midstep import FAULTS, JOB, Fault, MixedPool, draw, fault, last_checks, objects, play, saves
-from pool import Node, isolate, now
+from pool import Node, begin, new_parser, now
 from spot import PATIENCE, RECOVERY, give_notice
 from spot_pool import BUILT_IN, SpotPool, Verdicts, report, within
 
@@ -214,10 +213,7 @@ def run(pool: LayersPool, faults: list[Fault], seconds: float, steps: int) -> Ve
 
 
 def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("program", type=Path)
-    parser.add_argument("seed", type=int)
-    parser.add_argument("folder", type=Path, help="for the job file, the record and the logs")
+    parser = new_parser(__doc__)
     parser.add_argument(
         "--kind", choices=KINDS, default="tiny", help="a wide job gets the cheaper arithmetic"
     )
@@ -229,9 +225,7 @@ def main() -> bool:
     parser.add_argument(
         "--slow", type=int, default=0, help="so many hosts get a third of a crowded core's share"
     )
-    options = parser.parse_args()
-    isolate()
-    draw.seed(options.seed)
+    options = begin(parser, draw)
     pool = LayersPool(
         (options.earlier or options.program).resolve(), options.program.resolve(), options.folder
     )
