@@ -77,6 +77,7 @@ fn main() {
             integer_attention: given("attention"),
             gate_and_up_of_bytes: given("gate-up"),
             long_spans: given("spans"),
+            causal_order: given("causal"),
         },
         forward_factors: if given("forward") { backward_factors } else { IntegerFactors::Int16 },
         head_samples: if given("sampled") { 256 } else { 0 },

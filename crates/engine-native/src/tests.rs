@@ -9,6 +9,7 @@ use trimtab_numerics::{IntegerFactors, Path, Random, sharing};
 
 use crate::*;
 
+mod pieces;
 mod shortcuts;
 
 const VOCAB: usize = 203;

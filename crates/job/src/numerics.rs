@@ -213,7 +213,8 @@ impl JobSpec {
         let has_bytes = self.numerics.backward_factors.unwrap_or_default() != IntegerFactors::Int16;
         let [rounds_activations, integer_attention, gate_and_up_of_bytes, long_spans] =
             SHORTCUTS.map(|rule| has_bytes && self.follows(rule));
-        Shortcuts { rounds_activations, integer_attention, gate_and_up_of_bytes, long_spans }
+        let causal_order = self.follows(Rule::CausalOrder);
+        Shortcuts { rounds_activations, integer_attention, gate_and_up_of_bytes, long_spans, causal_order }
     }
 
     /// Whether it is a job like those that passed the study. See journal/decisions/arithmetic/cheaper-formats.md.

@@ -79,6 +79,8 @@ table! {
     LongSpans = 1024, Gradients, 16, JobSpec::takes_shortcuts;
     /// Large experts get longer expert chunks in a small step. See journal/decisions/step/long-expert-chunks.md.
     LongExpertChunks = 2048, Gradients, 16, JobSpec::has_short_expert_chunks;
+    /// See [`trimtab_model::Shortcuts::causal_order`], and journal/decisions/step/causal-pieces.md.
+    CausalOrder = 4096, Gradients, 16, JobSpec::suits_pieces;
 }
 
 /// Never add to them.

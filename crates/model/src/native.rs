@@ -37,6 +37,8 @@ pub struct Shortcuts {
     pub gate_and_up_of_bytes: bool,
     /// Factors of 7 bits have one scale for 256 values in the layers' products, but not in attention's sums over tokens.
     pub long_spans: bool,
+    /// Sums over a sequence's tokens have an order that its [pieces](crate::InPieces) can keep. It is no less exact.
+    pub causal_order: bool,
 }
 
 /// What the built-in engine needs to know of a job. The configurations must be valid.

@@ -13,7 +13,7 @@ use super::attention_head::SavedAttention;
 use super::heads::{Heads, Part};
 use super::tile::{Tile, by_columns};
 use super::token_sums::{Columns, LEAD_TILES, MatrixSum, VectorSum};
-use super::{SavedTile, latent, qkv};
+use super::{Carried, SavedTile, latent, qkv};
 use crate::model::Model;
 use crate::weights::{LayerWeights, Projections};
 
@@ -40,7 +40,8 @@ pub(super) type TileBackward<'a> = &'a (dyn Fn(&Tile, ViewMut) + Sync);
 /// What the backward pass of either kind of projections is given.
 pub(super) struct ProjectionsBackward<'a> {
     pub stage: usize,
-    pub sequences: usize,
+    /// As [`Model::shape_of`].
+    pub shape: [usize; 2],
     pub d_heads: &'a Heads,
     /// Runs its argument on every tile, and meanwhile packs `inputs`.
     pub each_tile: &'a mut dyn FnMut(TileBackward),
@@ -55,10 +56,10 @@ impl Model {
         weights: &LayerWeights,
         document_starts_t: &[u32],
         tiles: &[(Tile, &mut [f32])],
+        carried: &mut Carried,
     ) -> SavedAttention {
         let tokens = document_starts_t.len();
-        let mut heads = Heads::default();
-        heads.reshape(self, tokens);
+        let heads = carried.keys.next_piece(self, tokens);
         share(self.projection_macs(tokens), tiles, |(tile, inputs)| {
             with_room(|room: &mut TileRoom| {
                 let mut rows = room.rows.shaped(tile.height(), self.config.hidden);
@@ -70,7 +71,7 @@ impl Model {
                 }
             });
         });
-        self.attend(heads, document_starts_t)
+        self.attend(heads, document_starts_t, carried)
     }
 
     /// Projects one tile's results, and adds them to its hidden states.
@@ -107,25 +108,25 @@ impl Model {
     pub(super) fn attention_backward(
         &self,
         weights: &LayerWeights,
-        (saved_tiles, saved): (&[SavedTile], SavedAttention),
+        (saved_tiles, saved, carried): (&[SavedTile], SavedAttention, &mut Carried),
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
         ChunkRoom { qkv, latent, d_heads, inputs, d_outputs }: &mut ChunkRoom,
     ) {
-        let (hidden, seq_len, offsets) = (self.config.hidden, self.config.seq_len, weights.offsets);
+        let (hidden, offsets) = (self.config.hidden, weights.offsets);
         let (tokens, stage) = (d_hidden_td.len() / hidden, offsets.stage);
-        let (sequences, macs) = (tokens / seq_len, self.projection_macs(tokens));
+        let (shape, macs) = (self.shape_of(tokens), self.projection_macs(tokens));
         d_heads.reshape(self, tokens);
-        inputs.for_inputs(self, [sequences, seq_len], self.config.result_width());
-        d_outputs.for_gradients(self, [sequences, seq_len], hidden);
+        inputs.for_inputs(self, shape, self.config.result_width());
+        d_outputs.for_gradients(self, shape, hidden);
         let of_out = MatrixSum::new(&weights.out, [d_outputs, inputs], stage, offsets.out);
         share(macs, self.by_tile(d_hidden_td), |(tile, d_added)| {
             self.output_backward(weights, [&saved.heads, d_heads], &tile, View::new(d_added, hidden), of_out);
         });
         self.add_matrix_sums(&[of_out], tokens, gradient);
-        self.attend_backward(saved, d_heads);
+        self.attend_backward(saved, d_heads, carried);
 
-        inputs.for_inputs(self, [sequences, seq_len], hidden);
+        inputs.for_inputs(self, shape, hidden);
         let (norm, d_norm, inputs) = (&weights.attention_norm, VectorSum::new(hidden), &*inputs);
         let each_tile = &mut |backward: TileBackward| {
             share_in_turns(
@@ -150,7 +151,7 @@ impl Model {
                 },
             );
         };
-        let backward = ProjectionsBackward { stage, sequences, d_heads, each_tile, inputs, gradient };
+        let backward = ProjectionsBackward { stage, shape, d_heads, each_tile, inputs, gradient };
         match &weights.projections {
             Projections::Qkv(it) => it.backward(self, backward, qkv),
             Projections::Latent(it) => it.backward(self, backward, latent),

@@ -7,9 +7,10 @@ const ALL: Shortcuts = Shortcuts {
     integer_attention: true,
     gate_and_up_of_bytes: true,
     long_spans: true,
+    causal_order: true,
 };
 
-const OPTIONS: PassOptions = PassOptions {
+pub(super) const OPTIONS: PassOptions = PassOptions {
     unit: 0,
     step: 1,
     training: true,
@@ -40,7 +41,7 @@ fn masked_sizes() -> ModelConfig {
 
 const DOCUMENT_STARTS: [u32; 4] = [0, 150, 530, 535];
 
-fn cheap_job<'a>(model: &'a ModelConfig, optimizer: &'a OptimizerConfig) -> NativeJob<'a> {
+pub(super) fn cheap_job<'a>(model: &'a ModelConfig, optimizer: &'a OptimizerConfig) -> NativeJob<'a> {
     NativeJob {
         backward_factors: IntegerFactors::Int7,
         shortcuts: ALL,

@@ -11,12 +11,14 @@
 //! - [`ChunkGradient::bound`] is at least the magnitude of every partial sum, in any order. While it is below 2^31
 //!   nothing has wrapped. It depends on the units alone, so whether a step overflows does not depend on the hosts.
 
+mod aside;
 mod postponed;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+pub use aside::Aside;
 use parking_lot::Mutex;
 pub use postponed::{Addition, Allowance, Claim, Postponed};
 use trimtab_numerics::{Path, View, add_rounded, checksum_of_sums, prefetch_during_products};
@@ -110,6 +112,8 @@ pub struct UnitGradient<'a> {
     /// Only while [`Self::postponing`] runs.
     allowance: Option<Arc<Allowance>>,
     postponed: Mutex<Vec<Addition>>,
+    /// Only while [`Self::in_piece`] runs.
+    piece: Option<aside::InPiece>,
 }
 
 impl<'a> UnitGradient<'a> {
@@ -125,6 +129,7 @@ impl<'a> UnitGradient<'a> {
             checksum: None,
             allowance: None,
             postponed: Mutex::default(),
+            piece: None,
         }
     }
 
@@ -181,6 +186,7 @@ impl<'a> UnitGradient<'a> {
 
     /// Adds `tile` to a vector. Its first value belongs at `offset`, and its rows are `stride` apart.
     pub fn add(&self, vector: usize, offset: usize, stride: usize, tile: View) {
+        assert!(self.piece.as_ref().is_none_or(|it| it.is_last), "only a unit's last piece adds");
         if let Some(checksum) = &self.checksum {
             checksum.fetch_add(checksum_of_tile(self.path, vector, offset, stride, tile), Relaxed);
         }
