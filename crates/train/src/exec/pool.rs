@@ -121,6 +121,11 @@ impl ComputePool {
         self.queue.iter().for_each(|queue| queue.limit_token_chunks(count));
     }
 
+    /// If the order is strict, threads rather help the first task than begin later ones, so that it ends as soon as it can.
+    pub fn set_strict_order(&self, is_strict: bool) {
+        self.queue.iter().for_each(|queue| queue.set_strict(is_strict));
+    }
+
     pub async fn run<Output: Send + 'static>(
         &self,
         task: Task,
@@ -276,6 +281,35 @@ mod tests {
             is_computing.store(false, SeqCst);
         };
         pool.map(task(Priority::Dense(0)), vec![(); 5], chunk).await;
+    }
+
+    #[tokio::test]
+    async fn in_a_strict_order_a_thread_helps_the_first_task_although_a_later_one_is_ready() {
+        let (pool, (open, opened)) = (sharing_pool(2), oneshot::channel());
+        pool.set_strict_order(true);
+        let (gate, has_met) = (Arc::new(Barrier::new(2)), Arc::new(AtomicBool::new(false)));
+        let (held, seen, open) = (gate.clone(), has_met.clone(), Mutex::new(Some(open)));
+        let holder = pool.run(task(Priority::Dense(0)), move || _ = held.wait());
+        let (queue, queued) = std::sync::mpsc::channel();
+        let first = pool.run(task(Priority::Dense(1)), move || {
+            let (both, queued) = (Barrier::new(2), Mutex::new(queued));
+            share(0, 0..2, |piece| {
+                if piece == 0 {
+                    open.lock().take().unwrap().send(()).unwrap();
+                    queued.lock().recv().unwrap();
+                    gate.wait();
+                } else {
+                    has_met.store(true, SeqCst);
+                }
+                both.wait();
+            });
+        });
+        let later = async {
+            opened.await.unwrap();
+            let later = pool.run(task(Priority::Dense(2)), move || seen.load(SeqCst));
+            futures::join!(later, async { queue.send(()).unwrap() }).0
+        };
+        assert!(futures::join!(holder, first, later).2);
     }
 
     #[tokio::test]

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A thread helps only while no task is ready, other than those that wait for an idle thread, and token chunks
-//!   beyond the limit.
+//!   beyond the limit. If the queue is *strict*, it also helps a task that comes before all that are ready.
 //! - A loop is listed for exactly as long as its owner is inside [`Team::run`], which outlasts all of its helpers.
 //! - A thread that waits inside a task takes on only work that cannot wait for that task: what preempts it, or a loop
 //!   within the one whose end it awaits.
@@ -50,6 +50,7 @@ struct State {
     /// Those that are being computed.
     token_chunks: usize,
     token_chunks_max: Option<usize>,
+    is_strict: bool,
     closed: bool,
 }
 
@@ -106,7 +107,8 @@ impl State {
 
     /// Whether a thread has something better to do than to help a task of this priority.
     fn outranks_helping(&self, priority: Priority) -> bool {
-        self.first_priority().is_some_and(|first| first < Priority::Filler || first <= priority)
+        self.first_priority()
+            .is_some_and(|first| first <= priority || first < Priority::Filler && !self.is_strict)
             || self.loops_with_pieces().any(|(_, it)| it.owner.task.priority < priority)
     }
 
@@ -172,6 +174,10 @@ impl Queue {
     pub fn limit_token_chunks(&self, count: usize) {
         self.state.lock().token_chunks_max = Some(count.max(1));
         self.ready.notify_all();
+    }
+
+    pub fn set_strict(&self, is_strict: bool) {
+        self.state.lock().is_strict = is_strict;
     }
 
     /// The threads end once no task is left.
