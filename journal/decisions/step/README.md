@@ -44,3 +44,4 @@
 | [performance-of-the-streaming-step](performance-of-the-streaming-step.md) | Every timing before pipelines, by round and by commit. |
 | [the-target-on-machines](the-target-on-machines.md) | abyss, ocean, spot machines and 1,000 hosts on VMs, and why the order of a pipeline's tasks matters little. |
 | [where-the-time-goes](where-the-time-goes.md) | A step of abyss on 128 machines beside its limit, by phase and by what the hosts waited for. |
+| [the-order-of-tasks](the-order-of-tasks.md) | Why a host of whole layers works strictly by age, and gives forward passes a lead. |
