@@ -55,14 +55,24 @@ def test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts(root, 
     assert (busiest(transformers.AutoModelForCausalLM.from_pretrained(tmp_path)) < busiest(start) / 2).all()
 
 
-def test_a_job_that_began_without_absorbing_keeps_its_bias_even_if_it_is_lost(tmp_path):
+GEMMA = {"model.code": MODELS / "stock", "model.args": tiny("Gemma4")}
+
+
+@pytest.mark.parametrize(
+    "model, later_fields",
+    [({}, ["has_long_expert_chunks"]), (GEMMA, ["routers_have_own_inputs"])],
+    ids=["Mixtral", "Gemma4"],
+)
+def test_a_job_that_began_without_absorbing_keeps_its_bias_even_if_it_is_lost(model, later_fields, tmp_path):
     prepare_data(tmp_path)
-    keys = job_of(tmp_path, "Mixtral", {"steps": 2})
+    keys = job_of(tmp_path, "Mixtral", {"steps": 2} | model)
     with trimtab.Cluster(tmp_path / "pool", hosts=2, data_roots=[tmp_path]) as cluster:
         new = cluster.submit(keys).wait()
         bound = json.loads(call(cluster, f"jobs/{new.id}/report"))["job_file"]
         probe = tomllib.loads(bound)["torch"]["probe"]
-        del probe["absorbing_routers"], probe["has_long_expert_chunks"], probe["costs"]["kept_values_per_row"]
+        for field in ["absorbing_routers", *later_fields]:
+            del probe[field]
+        del probe["costs"]["kept_values_per_row"]
         text = re.sub(r"(?m)^digest = .*|^\[+torch\.probe.*(\n(?!\[).*)*", "", bound)
         body = {
             "id": "old",
@@ -78,15 +88,33 @@ def test_a_job_that_began_without_absorbing_keeps_its_bias_even_if_it_is_lost(tm
     lose_and_submit_again(tmp_path, keys, digests)
 
 
-def test_a_router_with_an_input_of_its_own_is_steered_only_with_consent(root, pool, tmp_path):  # noqa: F811
-    keys = job_of(root, "Olmoe", EXACT | {"model.code": MODELS / "stock", "model.args": tiny("Gemma4")})
-    with pytest.raises(trimtab.BadInput, match="torch.allow_added_bias"):
-        pool.submit(keys)
-    job = pool.submit(keys | {"torch.allow_added_bias": True}).wait()
-    with pytest.warns(trimtab.TrimtabWarning, match="no place for the router's bias"):
-        job.export(tmp_path)
-    loss = mean_loss(from_pretrained(tmp_path), trimtab.Batches(keys).heldout()).item()
-    assert loss == pytest.approx(job.steps().heldout_loss[6], rel=1e-5)
+def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(root, pool, tmp_path):  # noqa: F811
+    torch.manual_seed(0)
+    args = {key: it for key, it in tiny("Gemma4").items() if key != "family"}
+    start = transformers.Gemma4ForCausalLM(transformers.Gemma4TextConfig(vocab_size=256, **args))
+    start.model.embed_tokens.weight.data += 0.03
+    # The experts' rows point the other way, so to absorb along their mean would make the busiest expert busier.
+    for layer in start.model.layers:
+        layer.router.scale.data.neg_()
+        layer.router.proj.weight.data.normal_()
+    start.save_pretrained(root / "gemma")
+    keys = {"init.path": root / "gemma", "optimizer.lr": 1e-30, "steps": 20}
+    keys = job_of(root, "Olmoe", EXACT | GEMMA | keys | {"balance.controller": "steer"})
+    job = pool.submit(keys).wait()
+    job.export(tmp_path)
+    assert heldout_loss_in_transformers(keys, tmp_path) == pytest.approx(
+        job.steps().heldout_loss[20], rel=1e-5
+    )
+
+    def excess(model):
+        """Of each layer's busiest expert, in shares."""
+        tokens, loads = torch.from_numpy(trimtab.Batches(keys).train(20).tokens), []
+        for layer in model.model.layers:
+            layer.router.register_forward_hook(lambda _, __, it: loads.append(it[2].flatten().bincount()))
+        model(tokens, use_cache=False)
+        return torch.stack([it.max() * args["num_experts"] / it.sum() - 1 for it in loads])
+
+    assert (excess(transformers.AutoModelForCausalLM.from_pretrained(tmp_path)) < excess(start) / 2).all()
 
 
 OWN_OPTIMIZER = """
@@ -116,6 +144,7 @@ def optimizer(named):
 
 
 def write_own_optimizer(folder, routers):
+    folder.mkdir(exist_ok=True)
     (folder / "model.py").write_text(OWN_OPTIMIZER.format(args=FAMILIES["Olmoe"][1], routers=routers))
 
 
@@ -136,12 +165,25 @@ def test_routers_with_a_rate_of_their_own_absorb_whatever_the_jobs_rate(root, po
     assert zero.status().digest == usual.status().digest
 
 
+def test_routers_that_cannot_absorb_are_steered_only_with_consent(root, pool, tmp_path):  # noqa: F811
+    write_own_optimizer(code := tmp_path / "code", {"lr": 0.0})
+    keys = job_of(root, "Olmoe", EXACT | {"model.code": code, "model.args": {}})
+    with pytest.raises(trimtab.BadInput, match="torch.allow_added_bias"):
+        pool.submit(keys)
+    job = pool.submit(keys | {"torch.allow_added_bias": True}).wait()
+    with pytest.warns(trimtab.TrimtabWarning, match="no place for the router's bias"):
+        job.export(tmp_path / "export")
+    loss = mean_loss(from_pretrained(tmp_path / "export"), trimtab.Batches(keys).heldout()).item()
+    assert loss == pytest.approx(job.steps().heldout_loss[6], rel=1e-5)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 @pytest.mark.filterwarnings("ignore:.*no place for the router's bias")
-def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(root, pool, tmp_path):  # noqa: F811
-    keys = job_of(root, "Olmoe", EXACT | {"model.code": MODELS / "stock", "model.args": tiny("Gemma4")})
+def test_routers_that_must_not_move_have_the_jobs_loss_in_transformers(root, pool, tmp_path):  # noqa: F811
+    write_own_optimizer(code := tmp_path / "code", {"lr": 0.0})
+    keys = job_of(root, "Olmoe", EXACT | {"model.code": code, "model.args": {}})
     job = pool.submit(keys | {"torch.allow_added_bias": True}).wait()
-    job.export(tmp_path)
-    assert heldout_loss_in_transformers(keys, tmp_path) == pytest.approx(
+    job.export(tmp_path / "export")
+    assert heldout_loss_in_transformers(keys, tmp_path / "export") == pytest.approx(
         job.steps().heldout_loss[6], rel=1e-5
     )

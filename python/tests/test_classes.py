@@ -1,7 +1,7 @@
 """A sample of the classes in docs/reference/classes.md, each of which is unlike the families that other tests train."""
 
 import pytest
-from class_table import STEERED, STOCK, read_rows, try_family
+from class_table import STOCK, read_rows, try_family
 from families import MODELS
 from tiny_classes import families, tiny
 
@@ -10,7 +10,7 @@ from trimtab.torch._model import Model
 
 
 @pytest.mark.parametrize(
-    "family, loader", [("Ergo", STOCK), ("Ernie4_5_Moe", STOCK), ("Jamba", STOCK), ("Gemma4", STEERED)]
+    "family, loader", [("Ergo", STOCK), ("Ernie4_5_Moe", STOCK), ("Jamba", STOCK), ("Gemma4", STOCK)]
 )
 def test_a_class_matches_plain_pytorch_on_any_hosts_and_exports(family, loader, tmp_path):
     assert try_family(family, tmp_path)[1] == loader

@@ -94,7 +94,8 @@ impl Job {
     /// `probe` is what the client has sent, before its chunks were aligned.
     pub fn as_earlier_versions_bound_it(&self, probe: Option<&Probe>) -> Vec<Self> {
         let mut jobs = Vec::new();
-        let earlier = [self.spec.probe(), probe].into_iter().flatten().map(Probe::as_of_earlier_releases);
+        let forms = |it: &Probe| it.before_own_inputs().into_iter().chain([it.as_of_earlier_releases()]);
+        let earlier = [self.spec.probe(), probe].into_iter().flatten().flat_map(forms);
         for probe in earlier.map(Some).chain([probe.cloned(), probe.and_then(Probe::before_the_guard)]) {
             for numerics in self
                 .spec

@@ -145,6 +145,7 @@ impl JobSpec {
         let has_keys_of_protocol_16 = self.data.doubt.is_some()
             || self.parallelism.whole_layers.is_some()
             || self.balance.steer.logits
+            || self.probe().is_some_and(|probe| probe.routers_have_own_inputs)
             || self.balance.steer.slack > 0.0
             || self.lora.as_ref().is_some_and(|lora| !lora.modules_to_save.is_empty())
             || self.init.as_ref().is_some_and(|init| init.adapter.is_some())

@@ -32,6 +32,15 @@ pub fn sums_of_offsets(bias_e: &[f32], bias_per_logit: f32, tokens: f32) -> Vec<
     bias_e.iter().map(offset).chain([1.0]).map(|value| value * tokens * INPUT_SCALE).collect()
 }
 
+/// Makes [`offset_sums`] suit inputs whose root mean square is `size`, and not about 1.
+///
+/// Each token then counts as `size`. That cancels between the offsets and their direction, but for the floor of the mean's
+/// length, which follows the inputs' own.
+pub fn for_inputs_of_size(mut offset_sums: Vec<f32>, size: f32) -> Vec<f32> {
+    *offset_sums.last_mut().expect("they end in the tokens") *= size;
+    offset_sums
+}
+
 /// The part of an expert's `bias` that an update takes over, and that the controller therefore gives up.
 ///
 /// A bias on the logits can be many times the greatest offset. To give up a share of all of it would start each step far off.
@@ -65,6 +74,20 @@ mod tests {
         let (offsets_e, _) = offsets_and_direction(&sums, bias_e.len()).unwrap();
         for (bias, offset) in bias_e.into_iter().zip(offsets_e) {
             assert!((32.0 * absorbed(bias, Some(32.0)) - offset).abs() < 1e-6, "{bias}");
+        }
+    }
+
+    #[test]
+    fn the_logits_gain_the_same_whatever_the_size_of_the_inputs() {
+        // The first mean is below the floor, and so gets a quarter of its offset.
+        for (mean, expected) in [(0.5, 0.025), (3.0, 0.1)] {
+            for size in [0.02, 1.0, 30.0] {
+                let offsets = for_inputs_of_size(sums_of_offsets(&[1.0], 1.0, 100.0), size);
+                let sums = [offsets, vec![100.0 * mean * size * INPUT_SCALE]].concat();
+                let (offsets_e, direction_d) = offsets_and_direction(&sums, 1).unwrap();
+                let gain = offsets_e[0] * direction_d[0] * mean * size;
+                assert!((gain - expected).abs() < 1e-6, "{mean}, {size}: {gain}");
+            }
         }
     }
 }

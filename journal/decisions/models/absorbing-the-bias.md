@@ -49,7 +49,7 @@ No long run has been made.
 ## In the PyTorch engine
 
 That engine exported the bias as a tensor of its own, with a warning, since it does not know how an arbitrary router makes its logits. The trial now looks for an `F.linear` whose input is the experts' rows, and whose best logits are the choices.
-Of the classes without a bias, only Gemma 4 has none. It keeps the tensor and the warning, as a frozen router does (K14).
+Of the classes without a bias, only Gemma 4 has none, and it [came later](../../bugs/pytorch/e16-a-bias-that-transformers-skips.md). A frozen router keeps the tensor and the warning (K14).
 
 The host has the rows and the scores anyway, so it adds up the sums and moves the weights, and the workers know nothing of it. A router could have had a chunk of its own, but that would have been a third way to cut a model's chunks.
 The sums lie behind each chunk that holds a part of a router instead. A field of the probe names the routers, so a saved job, which lacks it, keeps its layout and its bits.

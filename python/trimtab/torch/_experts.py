@@ -27,8 +27,11 @@ class UnsupportedModel(Exception):
 class Runtime(Protocol):
     """What stands behind the `Experts` layers of a model. `layer` counts them in the order of their calls."""
 
-    def choose(self, layer: int, scores_TE: Tensor) -> Tensor:
-        """Each token's experts, `[T, K]` int64. The scores are still attached, for a balance loss."""
+    def choose(self, layer: int, scores_TE: Tensor, inputs: Tensor | None = None) -> Tensor:
+        """Each token's experts, `[T, K]` int64. The scores are still attached, for a balance loss.
+
+        `inputs` are those of a router's matrix that absorbs its bias, in a model where they are not the experts' rows.
+        """
 
     def combine(self, layer: int, rows_TD: Tensor, chosen_TK: Tensor, gates_TK: Tensor) -> Tensor:
         """Each token's sum of gate times expert output. Differentiable in the rows and the gates."""

@@ -224,6 +224,7 @@ class StackedLayer(Layer):
         given: Those of its last call with any besides the rows, the choices and the gates. Names stand for these three.
         given_choices: The choices of that call.
         top_ks: The router's calls that may choose. That of number `attempt` is answered.
+        shown_matrix: The router's weight, if the runtime is to see its input.
     """
 
     def __init__(
@@ -232,6 +233,7 @@ class StackedLayer(Layer):
         super().__init__(path, model.get_submodule(path), autocast)
         self._router, self.call = model.get_submodule(top_k.router), call
         self.top_ks, self.attempt = top_k.with_neighbours(), 0
+        self.shown_matrix: Tensor | None = None
         self.given: tuple[Any, Any] | None = None
         self.given_choices = torch.zeros(0)
         self._is_given_more = len(call[0]) + len(call[1]) > len(_ROUTED)
@@ -299,9 +301,9 @@ class StackedLayer(Layer):
         self.top_ks = self.top_ks[0].without_groups(unmasks_gates).with_neighbours()
         self.groups, self.top_groups, self.ranks_groups_by_best = 1, 1, False
 
-    def choose_with(self, choose: Callable[[Tensor], Tensor]) -> None:
+    def choose_with(self, choose: Callable[..., Tensor]) -> None:
         """`choose` maps the router's scores `[T, E]` to experts `[T, K]`."""
-        answer(self._router, lambda: self.top_ks[self.attempt], self.count, choose)
+        answer(self._router, lambda: self.top_ks[self.attempt], self.count, choose, self.shown_matrix)
 
     def choose_with_bias(self, bias_E: Tensor, prepare: Callable[[Answer], None] = lambda _: None) -> None:
         """For a router that has no place for one."""
@@ -326,7 +328,7 @@ class StackedLayer(Layer):
             output_TD = runtime.combine(number, rows_TD.float(), chosen_TK, gates_TK.float())
             return output_TD.to(rows.dtype).view(rows.shape)
 
-        self.choose_with(lambda scores_TE: runtime.choose(number, scores_TE))
+        self.choose_with(lambda *tensors: runtime.choose(number, *tensors))
         wrap_forward(self.module, combine)
         if self.bias is not None:
             self.bias.detach().zero_()

@@ -45,7 +45,7 @@ class Model:
             `state_dict` has in float32.
         unsaved: Fingerprints of the tensors that it holds besides, which `model()` must build the same each time.
         head: Its `lm_head`, if the model returns that module's output as it is.
-        router_matrices: For each layer, the weight that maps its experts' rows to its router's logits, if there is one.
+        router_matrices: For each layer, the weight that makes its router's logits, if there is one.
         recipes: How to get the initial values of the experts that have no memory.
     """
 
@@ -136,9 +136,16 @@ class Model:
                 layer.forget_groups(unmasks_gates)
                 self.groups = self.top_groups = 1
 
-    def hand_over(self, runtime: Runtime) -> None:
+    def hand_over(self, runtime: Runtime, shows_router_inputs: bool = False) -> None:
         """From now on `runtime` chooses and runs the experts, and adds the selection bias."""
-        for number, layer in enumerate(self.layers):
+        for number, (layer, matrix) in enumerate(zip(self.layers, self.router_matrices)):
+            if shows_router_inputs:
+                if not (matrix and isinstance(layer, StackedLayer)):
+                    raise UnsupportedModel(
+                        f"the router of {layer.path} is no linear layer on this host, and it was one where the job was "
+                        "submitted; give both the same package versions"
+                    )
+                layer.shown_matrix = matrix.weight
             layer.hand_over(number, runtime)
 
     def viewed_weights(self) -> dict[str, Tensor]:

@@ -19,7 +19,7 @@ from torch import Tensor, nn
 from ._code import Members, scripted_attributes
 from ._experts import Experts, UnsupportedModel
 from ._layers import Layer, ListedLayer, StackedLayer, own_bias, routed_arguments, stacks_experts
-from ._top_k import Observer
+from ._top_k import Observer, RouterMatrix
 
 _ONCE = "every forward pass must call `choose` and then the layer itself, once for each Experts layer"
 _SHARED = "layers cannot share their experts, so give each its own"
@@ -85,7 +85,7 @@ class Trace:
         self.layers: list[Layer] = []
         self.hidden = 0
         self.rows_TD: list[Tensor] = []
-        self.router_matrices: dict[str, nn.Parameter | None] = {}
+        self.router_matrices: dict[str, RouterMatrix | None] = {}
         self._model, self._tokens, self._observer = model, tokens, Observer()
         self._listed = [(path, it) for path, it in model.named_modules() if isinstance(it, Experts)]
         self._waiting: tuple[int, Tensor] | None = None
@@ -160,7 +160,7 @@ class Trace:
         self._called[path] = functools.partial(StackedLayer, self._model, path, _autocast(), top_k, call)
         return self._zeros(path, rows_TD, chosen_TK, gates.reshape(self._tokens, -1)).view(rows.shape)
 
-    def choose(self, layer: int, scores_TE: Tensor) -> Tensor:
+    def choose(self, layer: int, scores_TE: Tensor, inputs: Tensor | None = None) -> Tensor:
         path, experts = self._listed[layer]
         if _is_teacher(experts):
             self._teachers.add(path)

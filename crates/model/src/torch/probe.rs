@@ -50,6 +50,9 @@ pub struct Probe {
     /// unless the job steers a class of transformers that has no place for a bias.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absorbing_routers: Vec<usize>,
+    /// Whether those get other inputs than their experts, as in Gemma 4. The workers then send the sums of those inputs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub routers_have_own_inputs: bool,
     /// Whether a small batch gets the expert chunks of a large one. Only a job of an earlier release lacks this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_long_expert_chunks: bool,
@@ -184,7 +187,16 @@ impl Probe {
 
     /// The same model without the choices that earlier releases did not make.
     pub fn as_of_earlier_releases(&self) -> Self {
-        Self { absorbing_routers: Vec::new(), has_long_expert_chunks: false, ..self.clone() }
+        Self { has_long_expert_chunks: false, ..self.without_absorbing() }
+    }
+
+    /// The same model as `79db17ff` described it, if that was otherwise.
+    pub fn before_own_inputs(&self) -> Option<Self> {
+        self.routers_have_own_inputs.then(|| self.without_absorbing())
+    }
+
+    fn without_absorbing(&self) -> Self {
+        Self { absorbing_routers: Vec::new(), routers_have_own_inputs: false, ..self.clone() }
     }
 
     pub(crate) fn validate(&self) -> Result<(), ConfigError> {

@@ -98,9 +98,9 @@ def absorbing_routers(model: Model, chunks: Chunks, lr: float) -> list[int]:
     """See `Probe::absorbing_routers` in crates/model/src/torch/probe.rs. A weight that nothing trains must stay as it is."""
     places = {weight: at for at, weight in enumerate(model.dense.values()) if weight.requires_grad}
     found = [
-        places[matrix]
+        places[matrix.weight]
         for layer, matrix in zip(model.layers, model.router_matrices)
-        if layer.bias is None and matrix is not None and matrix in places
+        if layer.bias is None and matrix is not None and matrix.weight in places
     ]
     is_stock = type(getattr(model.module, "_orig_mod", model.module)).__module__.startswith("transformers.")
     if not is_stock or len(set(found)) != len(model.layers):
@@ -171,5 +171,8 @@ def describe(worker: Worker) -> dict[str, Any]:
         "has_long_expert_chunks": True,
         "has_own_optimizer": worker.chunks.own is not None,
     }
+    # Earlier servers refuse a field that they do not know.
+    if absorbing and any(it and it.has_own_input for it in model.router_matrices):
+        probe["routers_have_own_inputs"] = True
     sizes = {"layers": layers, "hidden": model.hidden, "experts": model.experts, "top_k": model.top_k}
     return {"ok": sizes | {"probe": probe}}
