@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use trimtab_chaos::nemesis::{Disruption, Phase, Testbed, Trigger};
+use trimtab_chaos::nemesis::{Disruption, Node, Phase, Testbed, Trigger};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
 use trimtab_coordinator::JobState;
@@ -18,15 +18,18 @@ const DROPLESS: &str = "balance.capacity_factor=inf";
 
 /// Each step's digest, and the counts of recomputed microbatches that are not 0.
 fn run(seed: u64, overrides: &[&str], triggers: &[Trigger]) -> (Vec<String>, Vec<u64>) {
-    run_and_count_repeats(seed, overrides, triggers, false).0
+    run_and_count_repeats(seed, overrides, |cluster| strike(cluster, triggers)).0
 }
 
-/// The same, with the number of steps that were begun again. The triggers may be made to count from the start of a step.
+fn strike(cluster: &mut Scripted<'_>, triggers: &[Trigger]) {
+    triggers.iter().for_each(|&trigger| assert!(cluster.await_trigger(trigger, 60_000).is_some()));
+}
+
+/// The same, with the number of steps that were begun again.
 fn run_and_count_repeats(
     seed: u64,
     overrides: &[&str],
-    triggers: &[Trigger],
-    counts_from_a_start: bool,
+    faults: impl Fn(&mut Scripted<'_>),
 ) -> ((Vec<String>, Vec<u64>), usize) {
     let mut scenario = Scenario { hosts_wanted: HOSTS, ..Scenario::clean(IN_GROUPS) };
     (scenario.layout.host_count, scenario.layout.copies) = (HOSTS + 2, 3);
@@ -35,11 +38,7 @@ fn run_and_count_repeats(
     Simulator::new().unwrap().run_script(seed, &scenario, overrides, |cluster: &mut Scripted<'_>| {
         cluster.answers_while_computing = true;
         cluster.wait_until("it is under way", |it| it.committed_step() >= Some(3));
-        if counts_from_a_start {
-            let step = cluster.newest_step_begun();
-            cluster.poll_until("the next step begins", 1, |it| it.newest_step_begun() > step);
-        }
-        triggers.iter().for_each(|&trigger| assert!(cluster.await_trigger(trigger, 60_000).is_some()));
+        faults(cluster);
         let seen = |cluster: &Scripted<'_>| {
             let history = cluster.recorder().history();
             let records = history.iter().flat_map(|it| it.seen.records()).filter(|it| it.step <= STEPS);
@@ -65,7 +64,7 @@ fn only_the_lost_hosts_group_has_its_microbatches_computed_again() {
         let trigger = Trigger { disruption, ..kill_in_the_backward_pass() };
         (1..9u64).into_par_iter().for_each(|seed| {
             let ((digests, recomputed), repeats) =
-                run_and_count_repeats(seed, &[DROPLESS], &[trigger], false);
+                run_and_count_repeats(seed, &[DROPLESS], |cluster| strike(cluster, &[trigger]));
             // The step before is interrupted too if it is still being saved.
             assert!((1..=2).contains(&repeats), "{disruption:?}, seed {seed}: {repeats}");
             assert_eq!((digests, recomputed.len()), (clean.clone(), repeats), "{disruption:?}, seed {seed}");
@@ -75,10 +74,14 @@ fn only_the_lost_hosts_group_has_its_microbatches_computed_again() {
                 "{disruption:?}, seed {seed}: {recomputed:?}"
             );
         });
-        // When the last host begins its backward pass, all have their weights.
+        // Once half of the step's backward passes have begun, all hosts of these seeds have their weights.
         (1..9u64).into_par_iter().for_each(|seed| {
             let last = Trigger { skip: HOSTS - 1, ..trigger };
-            let (outcome, repeats) = run_and_count_repeats(seed, &[DROPLESS], &[last], true);
+            let (outcome, repeats) = run_and_count_repeats(seed, &[DROPLESS], |cluster| {
+                let step = cluster.newest_step_begun();
+                cluster.poll_until("the next step begins", 1, |it| it.newest_step_begun() > step);
+                strike(cluster, &[last]);
+            });
             assert!((1..=2).contains(&repeats), "{disruption:?}, seed {seed}: {repeats}");
             assert_eq!(
                 outcome,
@@ -87,6 +90,36 @@ fn only_the_lost_hosts_group_has_its_microbatches_computed_again() {
             );
         });
     }
+}
+
+/// The hosts that are in the forward pass of their second and last microbatch, once all have begun that.
+fn still_going_forward(cluster: &Scripted<'_>) -> Vec<Node> {
+    let since_backward = |host| {
+        let phases = cluster.phases_of(host).into_iter().skip_while(|&it| it != Phase::Backward).skip(1);
+        (host, Vec::from_iter(phases))
+    };
+    let begun = cluster.layout().hosts().map(since_backward).filter(|(_, it)| it.contains(&Phase::Counts));
+    let begun = Vec::from_iter(begun);
+    let is_forward = |phases: &[Phase]| begun.len() == HOSTS && !phases.contains(&Phase::Backward);
+    begun.iter().filter(|(_, phases)| is_forward(phases)).map(|(host, _)| *host).collect()
+}
+
+#[test]
+fn a_group_that_is_still_in_its_forward_pass_finishes_it_after_the_loss_of_another() {
+    let in_turn = [DROPLESS, "parallelism.microbatches_in_flight=1"];
+    let (clean, _) = run(0, &in_turn, &[]);
+    (1..9u64).into_par_iter().for_each(|seed| {
+        let ((digests, recomputed), repeats) = run_and_count_repeats(seed, &in_turn, |cluster| {
+            // A group has two hosts, so one of the three is not of the victim's.
+            cluster.poll_until("three hosts go forward", 1, |it| still_going_forward(it).len() >= 3);
+            let victim = still_going_forward(cluster)[0];
+            cluster.disrupt(&[victim], [Disruption::Kill, Disruption::CutPower][seed as usize % 2]);
+        });
+        assert!((1..=2).contains(&repeats), "seed {seed}: {repeats}");
+        assert_eq!((digests, recomputed.len()), (clean.clone(), repeats), "seed {seed}");
+        // The victim's group may have delivered its first microbatch, and then loses only one.
+        assert!(recomputed.iter().all(|&count| count <= MICROBATCHES / 4), "seed {seed}: {recomputed:?}");
+    });
 }
 
 #[test]

@@ -972,4 +972,19 @@ The test now does that on eight seeds. It also keeps the old trigger on eight, f
 **`a_job_is_not_refused_for_the_disk_space_that_it_has_taken_itself`** killed two of four hosts to make a small pool. In one of 33 crowded runs, and once in the suite, the rest were no majority, and the pool rightly refused to answer.
 It now forgets the two. Nobody else has checked that change.
 
-`a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one` failed once, at a load of about 120, and its message was lost. It then passed over 130 crowded runs, so its cause is unknown.
+`a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one` failed once, at a load of about 120, and its message was lost. [Pauses later forced a failure](../../bugs/saving/a-refusal-named-a-leftover-step.md), and the program was changed.
+
+### The review of both
+
+A reviewer, a model, who wrote neither, read both in their final form and ran them.
+
+| Test | Verdict |
+|---|---|
+| `a_job_is_not_refused_for_the_disk_space_that_it_has_taken_itself` | **As strict.** The old one was wrong, since a pool without a majority must refuse. The disks, the job and the assertions are the same, and the job still has only two hosts. Hosts that are down while a job is submitted again are no longer in the scene, but the test never claimed that. |
+| `only_the_lost_hosts_group_has_its_microbatches_computed_again` | The old one was wrong, since [the manual](../../../docs/internals/recovery.md) lets a group without weights give up. The replacement was **not as strict,** and is so together with the test below. |
+
+`a_group_that_is_still_in_its_forward_pass_finishes_it_after_the_loss_of_another` strikes once every host has begun its last microbatch, and three are still in its forward pass. On eight seeds, no more than one group's share may be computed again.
+It first demanded exactly that share, and seed 8 recomputed less, since the victim's group had delivered a microbatch. With a planted fault that gives up a forward pass once its group is cut off, 4 or 5 microbatches were computed again where 2 are allowed. Nobody else has checked this test.
+
+One comment was untrue, and has been corrected. A step has 16 backward passes on its 8 hosts, so the eighth is not the last host's first. That all hosts have their weights by then holds on these seeds, and a change of timing could end it.
+The simulator's `phases_of` can state that condition exactly.

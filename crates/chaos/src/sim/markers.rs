@@ -1,5 +1,6 @@
 //! Listens to the runtime's `tracing` events: phase markers fire triggers, and all else can be printed.
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Write};
 use std::mem;
 use std::sync::Arc;
@@ -31,6 +32,8 @@ pub struct Aim {
     /// The hosts that have been told that they may leave.
     pub let_go: Vec<Node>,
     pub newest_step_begun: u64,
+    /// The phases that each host has entered since rank 0 last began a step.
+    pub phases: BTreeMap<Node, Vec<Phase>>,
 }
 
 /// Work that a job would not have done without faults. It means nothing if there are several jobs.
@@ -80,6 +83,7 @@ impl<S: Subscriber> Layer<S> for Markers {
         if let Some(step) = step_begun.filter(|_| is_rank_0) {
             aim.waste.repeated_steps += usize::from(step <= aim.newest_step_begun);
             aim.newest_step_begun = step.max(aim.newest_step_begun);
+            aim.phases.clear();
         }
         aim.stages +=
             usize::from(is_stage && aim.is_at_deliveries == (event.metadata().target() == "delivery"));
@@ -88,6 +92,7 @@ impl<S: Subscriber> Layer<S> for Markers {
         }
         let Some(phase) = phase else { return };
         aim.entered = true;
+        aim.phases.entry(life.node).or_default().push(phase);
         if let Some((victim, disruption)) = Trigger::fires(&mut aim.trigger, life.node, phase) {
             aim.fire(&life, victim, disruption);
         }
