@@ -120,3 +120,4 @@
 | [Just fit](a-notice-that-the-bytes-just-fit.md) | A notice that the state's bytes just fit lost the job. |
 | [Moving copies](a-reader-missed-a-moving-copy.md) | `verify` and forks missed the copies that moved while they ran. |
 | [Staggered notices](a-notice-a-moment-after-a-partners.md) | A notice that came a moment after a partner's lost a job that was being drained. |
+| [Leftover step](a-refusal-named-a-leftover-step.md) | A refused `resume` named a leftover step, and not the kept one. |

@@ -601,6 +601,14 @@ fn a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one() {
     });
     assert_refused(&workspace, "resume id:lost --dir pool", "step 5");
     assert!(!kept.is_empty() && kept.iter().all(|file| file.exists()));
+
+    // A generation that is restarted leaves the manifests of its last steps to the next sweep.
+    for step in 6..=9 {
+        let left = File::new("lost".parse().unwrap(), step, 1, Kind::Manifest, "left".into());
+        fs::write(workspace.path(&format!("pool/hosts/h0/{}", left.id())), "left").unwrap();
+    }
+    assert_refused(&workspace, "resume id:lost --dir pool", "step 5");
+    assert!(kept.iter().all(|file| file.exists()));
 }
 
 /// Trains `lost` to its end, and destroys the manifests of its last steps. Gives the records that it had.

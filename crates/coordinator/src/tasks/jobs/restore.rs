@@ -19,6 +19,7 @@ use trimtab_checkpoint::saved::{Manifest, adoptable, drop_log, history, proven_s
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
+use crate::cause::name_some;
 use crate::error::Deposed;
 use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord, Saved};
@@ -37,6 +38,7 @@ use crate::tasks::repair::ensure::ensure;
 use crate::tasks::term::Term;
 
 const FRUITLESS_REMOVALS_MAX: usize = 8;
+const NAMED_STEPS_MAX: usize = 4;
 const TURN_POLL: Duration = Duration::from_millis(100);
 
 /// Takes an inventory of a job, brings its record up to date, and blocks or unblocks it. Returns `None` if it
@@ -325,11 +327,14 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
     let (job, step) = (&record.submission.job, record.saved_step());
     // An earlier step that the record does not know may be whole, or may be made so.
     let is_later_manifest = |file: &&FileId| file.kind == Kind::Manifest && file.step > step;
-    if let Some(manifest) = inventory.files(id).rfind(is_later_manifest) {
+    let later = inventory.files(id).filter(is_later_manifest);
+    // Kept steps come first, since the manifests of others may only have been waiting for a sweep.
+    let at_stake = BTreeSet::from_iter(later.map(|it| (record.submission.keeps(it.step), it.step)));
+    if !at_stake.is_empty() {
         return Err(format!(
-            "job {id} is not resumed, since that would remove step {}, of which the disks still have the manifest; bring \
+            "job {id} is not resumed, since that would remove {}, of which the disks still have the manifest; bring \
              back a disk that has the rest of its newest step, or restore or submit the job under another id",
-            manifest.step
+            name_some(at_stake.iter().rev().map(|(_, step)| format!("step {step}")), NAMED_STEPS_MAX)
         ));
     }
     if let Some(saved) = &record.saved {
