@@ -33,3 +33,20 @@ To send a listing with each greeting would pick the right process at once, but n
 **Cost.** If a job's files are really gone and two processes have one id, each change of turn restarts the jobs on that host. Turns therefore double from two seconds to ten minutes.
 
 **Tests.** `a_host_that_has_paused_gets_its_place_back_from_a_refused_namesake` and `a_replaced_machine_that_returns_takes_no_later_step_away`.
+
+## A waiting namesake's files were called lost
+
+After a change of leader the process without the files can call first. The other then waits for its turn, and `status` said `data was lost` meanwhile, since every id had answered.
+The same test of "every host has answered" lets `resume` remove what is left of a step.
+
+A listing now counts as incomplete for 15 s after a process with files has called under an id that is taken, or has been displaced. Such a process calls every 5 s. The message names the id.
+
+| Option | Verdict |
+|---|---|
+| Count the namesake in the pool's size | That size also decides how many copies a step needs. |
+| Wait only until each process has had one turn | Repair may not finish within a turn. |
+| **Call nothing lost while a namesake with files keeps calling** | Chosen, and the only one built. |
+
+**Cost.** A true loss is told as a missing file until one of the two processes is stopped. Before a namesake's first call, a leader cannot know of it, and may still say `data was lost` until then.
+
+**Test.** `no_data_is_called_lost_while_a_namesake_with_files_waits_for_its_turn`. It changes no leader, since the order of the two calls cannot be chosen then.

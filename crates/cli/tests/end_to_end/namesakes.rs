@@ -78,3 +78,32 @@ fn a_replaced_machine_that_returns_takes_no_later_step_away() {
     signal(running.0.id(), Signal::CONT);
     wait_until("the later step", || workspace.try_run("export later --dir pool exported").status == Some(0));
 }
+
+#[test]
+fn no_data_is_called_lost_while_a_namesake_with_files_waits_for_its_turn() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --no-restart");
+    workspace.run("submit job.toml --dir pool --id before --set steps=2");
+    let [old, partner] = ["h0", "h1"].map(|id| workspace.process("pool", id));
+    old.kill();
+    // The leader cannot know what a process has that is refused. Here it has no shard, so that the turns go on.
+    for file in [&old, &partner].into_iter().flat_map(|host| fs::read_dir(&host.dir).unwrap().flatten()) {
+        if file.path().extension().is_some_and(|it| it == "shard") {
+            let _ = fs::remove_file(file.path());
+        }
+    }
+    let _replacement = namesake_of(&old, &workspace).start_by_hand(&workspace);
+    workspace.run("submit job.toml --dir pool --id later --set steps=2");
+    let says = |words: &str| {
+        let ended = workspace.try_run("status before --dir pool --json");
+        (ended.stdout + &ended.stderr).contains(words)
+    };
+    wait_until("the loss to be told", || says("data was lost"));
+
+    let returned = old.start_by_hand(&workspace);
+    wait_until("the namesake to be named", || {
+        says("a second process calls itself h0") && !says("data was lost")
+    });
+    drop(returned);
+    wait_until("the loss to be told again", || says("data was lost"));
+}

@@ -75,7 +75,7 @@ impl Leader {
         files.sort();
         files.dedup();
         let replaceable = lost.into_iter().filter(|file| files.binary_search(file).is_err()).collect();
-        Ok(Missing { files, replaceable, are_lost: inventory.hosts.len() >= inventory.pool_size, _pin })
+        Ok(Missing { files, replaceable, are_lost: inventory.is_complete(), _pin })
     }
 
     async fn missing_of(&self, inventory: &Inventory, files: BTreeSet<FileId>) -> BTreeSet<FileId> {

@@ -30,6 +30,8 @@ pub(crate) enum Event<'a> {
     // From the hosts' connections.
     /// A host has connected, and says where and until when it last trained.
     Joined(Box<Session>, Option<LastRank>, Option<Instant>),
+    /// A process with files has called, and another has this id.
+    Contested(&'a HostId),
     Heard(&'a HostId, FromHost),
     /// The session with this number has ended, and its host was last heard at this time.
     Left(&'a HostId, u64, Instant),
@@ -170,6 +172,7 @@ impl State {
                 }
                 self.host_joined(*session, last_rank);
             }
+            Event::Contested(host) => self.note_rival(host),
             Event::Heard(host, message) => self.hear(host, message),
             Event::Left(host, session, heard_at) => self.host_left(host, session, heard_at),
             Event::HandedOver(hosts) => self.let_go(hosts),

@@ -4,16 +4,20 @@
 //! - A process with an empty disk never displaces another.
 //! - One that came empty gives way to one with files only until a step is saved, since it may then have what the other lacks.
 //! - While a job lacks files, the two take ever longer turns. Either may have them, and repair copies them meanwhile.
+//! - No file counts as lost while a process with files waits for its turn, since no listing shows what that has.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
+use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
 
-use crate::state::{Session, State};
+use crate::state::{Order, Session, State};
 
 const FIRST_TURN: Duration = Duration::from_secs(2);
 const TURN_MAX: Duration = Duration::from_secs(600);
+/// A process that is refused calls again after 5 s.
+const RIVAL_GONE_AFTER: Duration = Duration::from_secs(15);
 
 /// How a host's present process came by its place.
 #[derive(Default)]
@@ -22,6 +26,8 @@ pub(crate) struct Tenancy {
     turn: Option<(Instant, Duration)>,
     /// The sum of all jobs' saved steps at that time, if it came with an empty disk.
     stands_in_at: Option<u64>,
+    /// When a process with files last called while another had the place.
+    contested_at: Option<Instant>,
 }
 
 impl State {
@@ -35,7 +41,9 @@ impl State {
         }
         let turn = host.tenancy.turn.map_or(FIRST_TURN, |(_, last)| (2 * last).min(TURN_MAX));
         let stands_in_at = session.came_empty.then(|| self.saved_steps());
-        let tenancy = Tenancy { turn: Some((Instant::now(), turn)), stands_in_at };
+        // A process that is displaced will call again. One whose session had ended may only have moved.
+        let contested_at = host.session.is_some().then(Instant::now);
+        let tenancy = Tenancy { turn: Some((Instant::now(), turn)), stands_in_at, contested_at };
         self.hosts.entry(peer.id.clone()).or_default().tenancy = tenancy;
     }
 
@@ -43,11 +51,28 @@ impl State {
     pub fn namesake(&self, caller: &Peer, is_empty: bool) -> Option<&Session> {
         let session =
             self.session(&caller.id).filter(|session| session.info.peer.address != caller.address)?;
-        let Tenancy { turn, stands_in_at } = self.hosts[&caller.id].tenancy;
+        let Tenancy { turn, stands_in_at, .. } = self.hosts[&caller.id].tenancy;
         let has_nothing_new = stands_in_at.is_some_and(|steps| steps == self.saved_steps());
         let has_had_its_turn = turn.is_none_or(|(began, length)| began.elapsed() >= length);
         let gives_way = has_nothing_new || has_had_its_turn && self.lacks_files();
         (is_empty || !gives_way).then_some(session)
+    }
+
+    /// A process with files has called, and another has its id.
+    pub(super) fn note_rival(&mut self, id: &HostId) {
+        let was_contested = self.contested_host().is_some();
+        if let Some(host) = self.hosts.get_mut(id) {
+            host.tenancy.contested_at = Some(Instant::now());
+        }
+        if !was_contested {
+            self.order([Order::Announce, Order::Repair]);
+        }
+    }
+
+    /// A host for whose place a process with files is waiting.
+    pub fn contested_host(&self) -> Option<&HostId> {
+        let is_recent = |at: Instant| at.elapsed() < RIVAL_GONE_AFTER;
+        self.hosts.iter().find(|(_, host)| host.tenancy.contested_at.is_some_and(is_recent)).map(|it| it.0)
     }
 
     fn saved_steps(&self) -> u64 {

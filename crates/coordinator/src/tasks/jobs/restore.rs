@@ -116,7 +116,7 @@ async fn restore_from(
     let is_step_lost = proven > record.saved_step()
         && !is_deleted
         && pending.is_none()
-        && inventory.hosts.len() >= inventory.pool_size
+        && inventory.is_complete()
         && term.state().register.is_settled()
         && !may_have_a_later_step(id, job, record.saved_step(), &inventory).await;
     term.handle(Event::StepLost(id, is_step_lost));
@@ -346,8 +346,7 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
             .map_err(nothing_to_go_on_from)?;
     }
     // A disk may have come back meanwhile.
-    if inventory.hosts.len() >= inventory.pool_size && !may_have_a_later_step(id, job, step, &inventory).await
-    {
+    if inventory.is_complete() && !may_have_a_later_step(id, job, step, &inventory).await {
         let later = inventory.files(id).filter(|file| file.kind != Kind::Submission && file.step > step);
         remove_surely(term, id, later.cloned().collect(), inventory).await?;
         term.handle(Event::StepGivenUp(id));

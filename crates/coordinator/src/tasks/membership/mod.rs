@@ -71,6 +71,9 @@ async fn serve_host(term: Arc<Term>, number: u64, connection: Connection) {
     let heartbeat_timeout = info.heartbeat_timeout;
     sender.set_timeout(Some(heartbeat_timeout));
     receiver.set_timeout(Some(heartbeat_timeout));
+    if !is_empty && term.state().namesake(&info.peer, is_empty).is_some() {
+        term.handle(Event::Contested(&info.peer.id));
+    }
     if timeout(heartbeat_timeout / 2, await_word_of_namesake(&term, &info.peer, is_empty)).await.is_err() {
         // The host calls again.
         return;
