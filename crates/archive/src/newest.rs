@@ -122,6 +122,18 @@ impl Archiver {
     }
 }
 
+/// How long a job may have had steps of its own, if this server first saw one `seen_for` ago. One that is older than its term
+/// counts from its submission, or leaders that all die young would never copy it.
+pub(crate) fn trained_for(
+    seen_for: Duration,
+    submitted_at: SystemTime,
+    term_began_at: SystemTime,
+    now: SystemTime,
+) -> Duration {
+    let age = now.duration_since(submitted_at).ok().filter(|_| submitted_at < term_began_at);
+    seen_for.max(age.unwrap_or_default())
+}
+
 /// Whether it is time to copy a job that has had steps of its own for `trained_for`.
 pub(crate) fn is_copy_due(
     saved_step: u64,
@@ -132,4 +144,22 @@ pub(crate) fn is_copy_due(
     newest.map_or(trained_for >= FIRST_COPY_AFTER, |NewestStep { step, archived_at }| {
         step < saved_step && archived_at + COPY_AFTER <= now
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_leader_does_not_begin_the_wait_for_a_first_copy_again() {
+        let at = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let is_due = |submitted, term_began| {
+            let trained_for = trained_for(Duration::ZERO, at(submitted), at(term_began), at(100));
+            is_copy_due(1, trained_for, None, at(100))
+        };
+        assert!(is_due(70, 99));
+        assert!(!is_due(90, 99));
+        // This one has waited in the queue of the same leader.
+        assert!(!is_due(70, 60));
+    }
 }

@@ -14,7 +14,7 @@ use trimtab_checkpoint::files::FileId;
 use trimtab_coordinator::{DesiredState, JobState, JobView, Leader, Role};
 
 use crate::check::ReadRate;
-use crate::newest::is_copy_due;
+use crate::newest::{is_copy_due, trained_for};
 use crate::update::Written;
 use crate::{ArchiveError, Archiver, Turn};
 
@@ -130,6 +130,7 @@ impl Archiver {
 
     async fn keep_updating(&self, role: &watch::Receiver<Role>, findings: &Findings) {
         let (mut progresses, mut failed_at) = (BTreeMap::new(), BTreeMap::<_, Instant>::new());
+        let mut term_began_at = SystemTime::now();
         loop {
             failed_at.retain(|_, at| at.elapsed() < PAUSE_AFTER_FAILURE);
             let role = role.borrow().clone();
@@ -145,7 +146,9 @@ impl Archiver {
                     let Some(turn) = self.turns.take_if_free(&job.id) else { continue };
                     let progress = progresses.entry(job.id.clone()).or_default();
                     let damaged = findings.lock().remove(&job.id);
-                    if let Err(error) = self.catch_up(&leader, &job, progress, damaged.as_ref(), turn).await {
+                    if let Err(error) =
+                        self.catch_up(&leader, term_began_at, &job, progress, damaged.as_ref(), turn).await
+                    {
                         tracing::warn!(job = %job.id, "not archived: {error}");
                         self.failures.lock().insert(job.id.clone(), error.to_string());
                         failed_at.insert(job.id.clone(), Instant::now());
@@ -154,6 +157,8 @@ impl Archiver {
                         log_check(&job.id);
                     }
                 }
+            } else {
+                term_began_at = SystemTime::now();
             }
             tokio::time::sleep(PASS_EVERY).await;
         }
@@ -162,6 +167,7 @@ impl Archiver {
     async fn catch_up(
         &self,
         leader: &Leader,
+        term_began_at: SystemTime,
         job: &JobView,
         Progress { archived, refused_before, trained_at }: &mut Progress,
         damaged: Option<&BTreeSet<FileId>>,
@@ -183,8 +189,11 @@ impl Archiver {
         // The step with which a fork or a restored job has begun is another job's.
         let first_step = job.submission.initial_step.as_ref().map_or(0, |initial| initial.manifest.step) + 1;
         let is_time = job.is_current && job.saved_step >= first_step.max(*refused_before) && {
-            let trained_for = trained_at.get_or_insert_with(Instant::now).elapsed();
-            is_copy_due(job.saved_step, trained_for, self.newest_step(leader, &job.id), SystemTime::now())
+            let (seen_for, now) = (trained_at.get_or_insert_with(Instant::now).elapsed(), SystemTime::now());
+            let submitted_at = Duration::try_from_secs_f64(job.submission.submitted_at).ok();
+            let submitted_at = submitted_at.and_then(|it| SystemTime::UNIX_EPOCH.checked_add(it));
+            let trained_for = trained_for(seen_for, submitted_at.unwrap_or(now), term_began_at, now);
+            is_copy_due(job.saved_step, trained_for, self.newest_step(leader, &job.id), now)
         };
         if *archived < due || is_time || damaged.is_some() || retries_a_gap || is_outdated {
             match self.update(leader, &job.id, damaged.unwrap_or(&BTreeSet::new()), turn).await {

@@ -29,3 +29,6 @@ Each round went through the jobs by id. It now begins with those that have no co
 **Tests.** `a_running_job_is_archived_at_first_and_then_within_six_hours_whoever_leads`, with a gradient log, and `a_copy_is_given_up_if_it_hangs_but_not_if_it_is_long`.
 
 **Cost.** Two whole states in the archive for each copy, until a prune. A new leader lists each job's folder once more. Jobs are copied one after another, so many large ones can overrun the hour.
+
+**The first copy still had a timer in the leader's memory,** so leaders that each died within 20 s never made it. A job that is older than the leader's term now counts those 20 s from its submission.
+To count so for every job would be simpler, but would copy each short trial twice that had waited in the queue. `a_new_leader_does_not_begin_the_wait_for_a_first_copy_again` tests the rule. A leader must still live long enough to finish the copy.
