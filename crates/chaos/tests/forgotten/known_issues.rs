@@ -60,3 +60,23 @@ fn a_pool_answers_after_the_loss_of_the_larger_of_two_racks() {
         assert!(status(cluster, "job").is_some(), "the status is withheld");
     });
 }
+
+/// Beside spot hosts, either of two stable ones confirms a revision alone.
+#[test]
+#[should_panic(expected = "the status is withheld")]
+fn a_pool_with_one_of_two_voters_answers_after_a_pause_of_all_its_machines() {
+    let mut scenario = Scenario { hosts_wanted: 2, spot_hosts: 3, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 5, racks: 5, copies: 2, ..scenario.layout };
+    scenario.weather.phase_ms_max = 150;
+    SIMULATOR.run_script(0, &scenario, &[], |cluster| {
+        await_shown(cluster, 3);
+        cluster.disrupt(&[0], Disruption::Kill);
+        cluster.wait(10_000);
+        assert!(status(cluster, "job").is_some(), "it does not answer before the pause");
+        let living = Vec::from_iter(cluster.layout().all().skip(1));
+        cluster.disrupt(&living, Disruption::Freeze);
+        cluster.wait(30_000);
+        living.iter().for_each(|&node| cluster.revive(node));
+        assert!(status(cluster, "job").is_some(), "the status is withheld");
+    });
+}

@@ -229,6 +229,24 @@ fn whoever_takes_the_port_of_a_server_is_sent_no_token() {
     assert_ne!(workspace.process("pool", "s0").address, server.address);
 }
 
+/// It is among the known issues.
+#[test]
+#[should_panic(expected = "the token has leaked")]
+fn curl_sends_no_token_to_whoever_takes_the_port_of_a_server() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 1 --no-restart");
+    let (server, listing) = (workspace.process("pool", "s0"), workspace.listing("pool"));
+    server.kill();
+    let squatter = wait_for("the port", || std::net::TcpListener::bind(&server.address).ok());
+    let words = format!("-s --noproxy * --oauth2-bearer {} {}/v1/jobs", listing.token, listing.url);
+    let _curl = Background(workspace.command("curl", &words).spawn().unwrap());
+    let (mut received, mut call) = (Vec::new(), squatter.accept().unwrap().0);
+    call.peek(&mut [0]).unwrap();
+    call.shutdown(std::net::Shutdown::Write).unwrap();
+    let _ = std::io::Read::read_to_end(&mut call, &mut received);
+    assert!(!String::from_utf8_lossy(&received).contains(&listing.token), "the token has leaked");
+}
+
 #[test]
 fn a_folder_can_be_read_and_its_job_forked_after_the_data_has_moved() {
     let workspace = Workspace::new();
