@@ -32,7 +32,7 @@ pub fn probe(job: &TorchJob, sandbox: &Sandbox) -> Result<Report, EngineError> {
         memory_bytes: sandbox.limits().memory_bytes,
         predates_check: false,
         observed: None,
-        sums_router_inputs: false,
+        sends_router_inputs: false,
         dense_chunks: 0,
         trial_seq_len: job.model.seq_len,
         ..build_request(job)
@@ -56,7 +56,7 @@ fn build_request(job: &TorchJob) -> Build<'_> {
         overrides_choices: job.overrides_choices,
         moves_bias: job.moves_bias,
         allow_added_bias: job.torch.allow_added_bias,
-        sums_router_inputs: job.torch.probe.as_ref().is_some_and(|probe| probe.routers_have_own_inputs),
+        sends_router_inputs: job.torch.probe.as_ref().is_some_and(|probe| probe.routers_have_own_inputs),
         row_precision: job.row_precision,
         asked: &job.asked,
         is_trial: false,

@@ -26,8 +26,8 @@ pub struct TorchPass {
     runs: Runs,
     layer: usize,
     scores_te: Vec<f32>,
-    /// What came with them of the router's own input, if it has one.
-    input_sums: Vec<f32>,
+    /// What they were made from, if that is not the experts' inputs.
+    own_inputs_td: Vec<f32>,
     gates_tk: Vec<f32>,
     /// In turn a layer's inputs and its output, and then the gradient of its output.
     rows_td: Vec<f32>,
@@ -50,9 +50,11 @@ impl TorchPass {
             runs: Runs::within(engine.routers.weights.clone()),
             layer: 0,
             scores_te: vec![0.0; tokens * model.experts],
-            input_sums: vec![
+            own_inputs_td: vec![
                 0.0;
-                if engine.job.probed().routers_have_own_inputs { model.hidden + 1 } else { 0 }
+                tokens
+                    * model.hidden
+                    * usize::from(engine.job.probed().routers_have_own_inputs)
             ],
             gates_tk: vec![0.0; tokens * model.top_k],
             rows_td: Vec::new(),
@@ -83,7 +85,7 @@ impl TorchPass {
             expected: Stop::Scores(0),
             gradient: None,
         })?;
-        lease.read(&mut [&mut self.scores_te, &mut self.input_sums]);
+        lease.read(&mut [&mut self.scores_te, &mut self.own_inputs_td]);
         Ok(())
     }
 
@@ -104,7 +106,7 @@ impl TorchPass {
         })?;
         self.rows_td.resize(self.inputs_t.len() * self.engine.description.hidden, 0.0);
         match expected {
-            Stop::Scores(_) => lease.read(&mut [&mut self.scores_te, &mut self.input_sums]),
+            Stop::Scores(_) => lease.read(&mut [&mut self.scores_te, &mut self.own_inputs_td]),
             Stop::Rows(_) => lease.read(&mut [&mut self.rows_td, &mut self.gates_tk]),
             Stop::OutputGradient(_) => lease.read(&mut [&mut self.rows_td, &mut self.sequence_losses]),
             Stop::Done | Stop::WindowFull => {
@@ -146,9 +148,10 @@ impl Pass for TorchPass {
     fn set_choices(&mut self, experts_tk: &[u32], scores_tk: &[f32]) -> Result<(), EngineError> {
         self.resume(Some(&[cast_slice(experts_tk)]), Stop::Rows(self.layer), None)?;
         if self.options.training && !self.engine.job.probed().absorbing_routers.is_empty() {
-            self.router_inputs.push(match self.input_sums.is_empty() {
-                true => RouterInput::new(scores_tk, &self.rows_td, self.engine.description.hidden),
-                false => RouterInput::from_sums(scores_tk, &self.input_sums, self.inputs_t.len()),
+            let model = &self.engine.description;
+            self.router_inputs.push(match self.own_inputs_td.is_empty() {
+                true => RouterInput::new(scores_tk, &self.rows_td, model.hidden),
+                false => RouterInput::of_its_own(scores_tk, experts_tk, &self.own_inputs_td, model),
             });
         }
         Ok(())

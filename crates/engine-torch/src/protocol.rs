@@ -31,7 +31,7 @@ pub struct Build<'a> {
     pub moves_bias: bool,
     pub allow_added_bias: bool,
     /// See [`Probe::routers_have_own_inputs`].
-    pub sums_router_inputs: bool,
+    pub sends_router_inputs: bool,
     pub row_precision: RowPrecision,
     /// Whether this is the client's build, which measures the model and checks it against plain PyTorch.
     pub is_trial: bool,
@@ -123,8 +123,7 @@ pub struct Reply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stop {
-    /// Has the scores, and wants the choices. With [`Build::sums_router_inputs`] a second array follows, which has the sum
-    /// of the root mean squares of the router's inputs, and then the sum of those inputs.
+    /// Has the scores, and wants the choices. With [`Build::sends_router_inputs`], the router's inputs follow them.
     Scores(usize),
     /// Has the experts' inputs and the gates, and wants the layer's output.
     Rows(usize),

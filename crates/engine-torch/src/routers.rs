@@ -1,13 +1,13 @@
-//! The host's part in [absorbing the bias](trimtab_model::absorption). Workers at most add up a router's input for it.
+//! The host's part in [absorbing the bias](trimtab_model::absorption). Workers at most send a router's input for it.
 //!
 //! Invariant: the step's dense vector is that of the workers, with sums behind the chunks that hold a router.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use trimtab_model::UnitGradient;
-use trimtab_model::absorption::{INPUT_SCALE, for_inputs_of_size, offset_sums, offsets_and_direction};
+use trimtab_model::absorption::{Fit, INPUT_SCALE, offset_sums, offsets_and_direction};
 use trimtab_model::torch::{Probe, RouterPart};
+use trimtab_model::{ModelDescription, UnitGradient};
 use trimtab_numerics::View;
 
 pub struct Routers {
@@ -22,8 +22,7 @@ pub struct Routers {
 pub struct RouterInput {
     scores_tk: Vec<f32>,
     sum_d: Vec<f32>,
-    /// The mean of the inputs' root mean squares. It is taken to be 1 for the experts' rows, which come from a norm.
-    size: f32,
+    fit: Option<Fit>,
 }
 
 impl RouterInput {
@@ -32,13 +31,18 @@ impl RouterInput {
         for input_d in inputs_td.chunks_exact(hidden) {
             sum_d.iter_mut().zip(input_d).for_each(|(sum, input)| *sum += input * INPUT_SCALE);
         }
-        Self { scores_tk: scores_tk.to_vec(), sum_d, size: 1.0 }
+        Self { scores_tk: scores_tk.to_vec(), sum_d, fit: None }
     }
 
-    /// For a router with an input of its own, whose `sums` the worker has [sent with its scores](crate::protocol::Stop::Scores).
-    pub fn from_sums(scores_tk: &[f32], sums: &[f32], tokens: usize) -> Self {
-        let sum_d = sums[1..].iter().map(|sum| sum * INPUT_SCALE).collect();
-        Self { scores_tk: scores_tk.to_vec(), sum_d, size: sums[0] / tokens as f32 }
+    /// For a router whose inputs are not its experts', and so need not come from a norm.
+    pub fn of_its_own(
+        scores_tk: &[f32],
+        experts_tk: &[u32],
+        inputs_td: &[f32],
+        model: &ModelDescription,
+    ) -> Self {
+        let fit = Fit::new(inputs_td, experts_tk, model.hidden, model.experts);
+        Self { fit: Some(fit), ..Self::new(scores_tk, inputs_td, model.hidden) }
     }
 }
 
@@ -66,9 +70,10 @@ impl Routers {
         top_k: usize,
         gradient: &mut UnitGradient,
     ) {
-        let sums =
-            [for_inputs_of_size(offset_sums(bias_e, &input.scores_tk, top_k), input.size), input.sum_d]
-                .concat();
+        let mut sums = [offset_sums(bias_e, &input.scores_tk, top_k), input.sum_d].concat();
+        if let Some(fit) = input.fit {
+            fit.apply(&mut sums);
+        }
         for part in self.parts.iter().filter(|part| part.layer == layer) {
             gradient.add(
                 0,

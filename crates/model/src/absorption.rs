@@ -32,13 +32,51 @@ pub fn sums_of_offsets(bias_e: &[f32], bias_per_logit: f32, tokens: f32) -> Vec<
     bias_e.iter().map(offset).chain([1.0]).map(|value| value * tokens * INPUT_SCALE).collect()
 }
 
-/// Makes [`offset_sums`] suit inputs whose root mean square is `size`, and not about 1.
-///
-/// Each token then counts as `size`. That cancels between the offsets and their direction, but for the floor of the mean's
-/// length, which follows the inputs' own.
-pub fn for_inputs_of_size(mut offset_sums: Vec<f32>, size: f32) -> Vec<f32> {
-    *offset_sums.last_mut().expect("they end in the tokens") *= size;
-    offset_sums
+/// Fits a token chunk's [`offset_sums`] to inputs of any size, of which many may point away from their mean.
+pub struct Fit {
+    /// The mean of the inputs' root mean squares.
+    size: f32,
+    /// What the mean token of each expert gains of an offset, from -1 to 1.
+    gains_e: Vec<f32>,
+}
+
+impl Fit {
+    /// `experts_tk` are the tokens' choices.
+    pub fn new(inputs_td: &[f32], experts_tk: &[u32], hidden: usize, experts: usize) -> Self {
+        let (inputs, tokens) = (|| inputs_td.chunks_exact(hidden), inputs_td.len() / hidden);
+        let mut sum_d = vec![0.0; hidden];
+        for input_d in inputs() {
+            sum_d.iter_mut().zip(input_d).for_each(|(sum, &input)| *sum += f64::from(input));
+        }
+        let (mut size, mut total, mut along_e) = (0.0, 0.0, vec![(0.0, 0.0); experts]);
+        for (input_d, experts_k) in inputs().zip(experts_tk.chunks_exact(experts_tk.len() / tokens)) {
+            let input_d = || input_d.iter().map(|&it| f64::from(it));
+            let squared = input_d().map(|it| it * it).sum::<f64>();
+            // Along the sum of the other tokens, since in a small chunk its own part would outweigh theirs.
+            let along = input_d().zip(&sum_d).map(|(it, sum)| it * sum).sum::<f64>() - squared;
+            (size, total) = (size + (squared / hidden as f64).sqrt(), total + along);
+            for &expert in experts_k {
+                if let Some((sum, count)) = along_e.get_mut(expert as usize) {
+                    (*sum, *count) = (*sum + along, *count + 1.0);
+                }
+            }
+        }
+        let gain = |(sum, count): (f64, f64)| match count > 0.0 && total > 0.0 {
+            true => (sum / count / (total / tokens as f64)).clamp(-1.0, 1.0) as f32,
+            false => 1.0,
+        };
+        Self { size: (size / tokens as f64) as f32, gains_e: along_e.into_iter().map(gain).collect() }
+    }
+
+    /// Weighs each offset by its gain. An expert that is lowered along the mean is left with the tokens that point away
+    /// from it, and to lower it further would raise it for those, without end.
+    ///
+    /// Each token also counts as `size`. That cancels between the offsets and their direction, but for the floor of the
+    /// mean's length, which thus follows the inputs' own.
+    pub fn apply(&self, offset_sums: &mut [f32]) {
+        let factors = self.gains_e.iter().chain([&self.size]);
+        offset_sums.iter_mut().zip(factors).for_each(|(sum, factor)| *sum *= factor);
+    }
 }
 
 /// The part of an expert's `bias` that an update takes over, and that the controller therefore gives up.
@@ -82,12 +120,23 @@ mod tests {
         // The first mean is below the floor, and so gets a quarter of its offset.
         for (mean, expected) in [(0.5, 0.025), (3.0, 0.1)] {
             for size in [0.02, 1.0, 30.0] {
-                let offsets = for_inputs_of_size(sums_of_offsets(&[1.0], 1.0, 100.0), size);
+                let mut offsets = sums_of_offsets(&[1.0], 1.0, 100.0);
+                Fit::new(&[size; 100], &[0; 100], 1, 1).apply(&mut offsets);
                 let sums = [offsets, vec![100.0 * mean * size * INPUT_SCALE]].concat();
                 let (offsets_e, direction_d) = offsets_and_direction(&sums, 1).unwrap();
                 let gain = offsets_e[0] * direction_d[0] * mean * size;
                 assert!((gain - expected).abs() < 1e-6, "{mean}, {size}: {gain}");
             }
         }
+    }
+
+    #[test]
+    fn a_busy_expert_is_lowered_for_its_own_tokens_even_if_they_point_away_from_the_mean() {
+        let (inputs_t, experts_t) = ([4.0, 4.0, 4.0, -2.0], [0, 0, 0, 1]);
+        let mut offsets = sums_of_offsets(&[0.0, -1.0], 1.0, 4.0);
+        Fit::new(&inputs_t, &experts_t, 1, 2).apply(&mut offsets);
+        let sums = [offsets, vec![10.0 * INPUT_SCALE]].concat();
+        let (offsets_e, direction_d) = offsets_and_direction(&sums, 2).unwrap();
+        assert!(offsets_e[1] * direction_d[0] * inputs_t[3] < 0.0);
     }
 }

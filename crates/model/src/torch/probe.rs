@@ -50,7 +50,7 @@ pub struct Probe {
     /// unless the job steers a class of transformers that has no place for a bias.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub absorbing_routers: Vec<usize>,
-    /// Whether those get other inputs than their experts, as in Gemma 4. The workers then send the sums of those inputs.
+    /// Whether those get other inputs than their experts, as in Gemma 4. The workers then send those inputs.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub routers_have_own_inputs: bool,
     /// Whether a small batch gets the expert chunks of a large one. Only a job of an earlier release lacks this.

@@ -138,7 +138,7 @@ class Worker:
         with reporting_to(Report(1)):
             self.chunks = Chunks(model, job, predates_guard(job))
         self._runtime = HostRuntime(model.layers, job["has_aux_loss"])
-        model.hand_over(self._runtime, job.get("sums_router_inputs", False))
+        model.hand_over(self._runtime, job.get("sends_router_inputs", False))
         self.take_gradient: Callable[[Tensor, int, Tensor], None] = lambda weight, first, gradient: None
         runs_users_code = not is_stock(model)
         self._eager_loss: Callable[[Tensor, Tensor], Tensor] = model.loss
