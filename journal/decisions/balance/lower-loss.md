@@ -104,6 +104,12 @@ One cause was ours. A router takes over at most 0.2 logits a step, and the contr
 The runaway itself stays, **and today's absorbing has it too.** Our guess is that an offset along the mean input favours the tokens with the least of that mean, so the expert is left with tokens on which further offsets have no grip.
 A bias ends at −32 logits, and beyond that only rerouting would hold such an expert. The families' initial weights differ, so the losses of ERNIE and Mixtral are not paired.
 
+Two later seeds with default keys, at the same sizes on other text, showed no wrong answer. In stock transformers, Mixtral's family had 5.0% of its held-out assignments above capacity, and ERNIE 6.3 to 7.4% with its bias.
+Both had a busiest expert of 3.5 to 4.8 shares. Mixtral's lowest bias was −0.24 against −0.015, in the one layer and seed that we read, and its loss was 0.5 to 0.9% higher.
+
+In [Gemma 4](../../bugs/pytorch/e16-a-bias-that-transformers-skips.md#how-it-was-built) the runaway came on both seeds, and made one diverge. `absorption::Fit` ended it there, which supports our guess.
+**Other routers do not have that fix yet.** It changes their bits, so it needs a rule for the built-in model, a field of the probe for PyTorch's, and a study of loss.
+
 ## Decision
 
 Both options stay off, and no default changes its bits. Two seeds of one short job are not the six of three shapes that a default needs, and the sweep of 200 shapes was not run with either.
