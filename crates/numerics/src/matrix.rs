@@ -116,8 +116,11 @@ impl<Values: Deref<Target = [f32]>> Strided<Values> {
 
     /// One row.
     #[inline(always)]
+    #[allow(unsafe_code)]
     pub fn row(&self, row: usize) -> &[f32] {
-        &self.values[row * self.stride..][..self.width]
+        assert!(row < self.height);
+        // SAFETY: `values` reaches the end of the last row.
+        unsafe { self.values.get_unchecked(row * self.stride..row * self.stride + self.width) }
     }
 
     /// All of it, to read.
@@ -147,7 +150,7 @@ impl<Values: Deref<Target = [f32]>> Strided<Values> {
 
     #[inline(always)]
     fn start_of(&self, rows: &Range<usize>, columns: &Range<usize>) -> usize {
-        assert!(rows.end <= self.height && columns.end <= self.width);
+        assert!(rows.end <= self.height && columns.start <= columns.end && columns.end <= self.width);
         rows.start * self.stride + columns.start
     }
 }
@@ -155,8 +158,11 @@ impl<Values: Deref<Target = [f32]>> Strided<Values> {
 impl ViewMut<'_> {
     /// One row, to write.
     #[inline(always)]
+    #[allow(unsafe_code)]
     pub fn row_mut(&mut self, row: usize) -> &mut [f32] {
-        &mut self.values[row * self.stride..][..self.width]
+        assert!(row < self.height);
+        // SAFETY: as for `row`.
+        unsafe { self.values.get_unchecked_mut(row * self.stride..row * self.stride + self.width) }
     }
 
     /// All of it, borrowed for a shorter time.
@@ -187,6 +193,14 @@ impl ViewMut<'_> {
     #[inline(always)]
     pub fn lines_mut(&mut self) -> &mut [[f32; LANES]] {
         self.values[..self.height * self.stride].as_chunks_mut().0
+    }
+
+    /// All of a view from [`Matrix::shaped`], with the leftovers that make its rows whole vectors.
+    #[inline(always)]
+    pub fn padded(&mut self) -> ViewMut<'_> {
+        let width = self.width.next_multiple_of(LANES);
+        assert!(width <= self.stride);
+        Strided::with_stride(self.values, [self.height, width], self.stride)
     }
 
     /// A rectangle of it, not empty, to write.

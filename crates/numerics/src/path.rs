@@ -48,7 +48,7 @@ impl Path {
         #[cfg(target_arch = "x86_64")]
         {
             use std::arch::is_x86_feature_detected as has;
-            let avx2 = has!("avx2") && has!("fma") && has!("popcnt");
+            let avx2 = has!("avx2") && has!("fma") && has!("popcnt") && has!("bmi1") && has!("bmi2");
             let avx512 = avx2 && has!("avx512f") && has!("avx512dq") && has!("avx512bw") && has!("avx512vl");
             let (plain, paired) = (Self(Instructions::Avx512), Self(Instructions::Avx512Bf16));
             let vnni = avx512 && has!("avx512vnni");
@@ -162,22 +162,22 @@ pub mod x86 {
         kernel()
     }
 
-    #[target_feature(enable = "popcnt,avx2,fma")]
+    #[target_feature(enable = "popcnt,bmi1,bmi2,avx2,fma")]
     pub fn with_avx2<R>(kernel: impl FnOnce() -> R) -> R {
         kernel()
     }
 
-    #[target_feature(enable = "popcnt,avx2,fma,avx512f,avx512dq,avx512bw,avx512vl")]
+    #[target_feature(enable = "popcnt,bmi1,bmi2,avx2,fma,avx512f,avx512dq,avx512bw,avx512vl")]
     pub fn with_avx512<R>(kernel: impl FnOnce() -> R) -> R {
         kernel()
     }
 
-    #[target_feature(enable = "popcnt,avx2,fma,avx512f,avx512dq,avx512bw,avx512vl,avx512vnni")]
+    #[target_feature(enable = "popcnt,bmi1,bmi2,avx2,fma,avx512f,avx512dq,avx512bw,avx512vl,avx512vnni")]
     pub(crate) fn with_avx512_vnni<R>(kernel: impl FnOnce() -> R) -> R {
         kernel()
     }
 
-    #[target_feature(enable = "popcnt,avx2,fma,avx512f,avx512dq,avx512bw,avx512vl,avx512bf16")]
+    #[target_feature(enable = "popcnt,bmi1,bmi2,avx2,fma,avx512f,avx512dq,avx512bw,avx512vl,avx512bf16")]
     pub(crate) fn with_avx512_bf16<R>(kernel: impl FnOnce() -> R) -> R {
         kernel()
     }

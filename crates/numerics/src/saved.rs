@@ -17,6 +17,24 @@ pub(crate) const RUN: usize = 2 * LANES;
 /// Rows are mostly taken in order, but in runs too short for the processor's own prefetcher.
 const PREFETCHED_WORDS: usize = 2048;
 
+/// `for_each_run!(rows, runs, |row, run| body)`. A head may be a single run, for which an inner loop would cost more than its body.
+macro_rules! for_each_run {
+    ($rows:expr, $runs:expr, |$row:ident, $run:ident| $body:expr) => {
+        match ($rows, $runs) {
+            (rows, 1) => for_each_run!(@ rows, 1, |$row, $run| $body),
+            (rows, 2) => for_each_run!(@ rows, 2, |$row, $run| $body),
+            (rows, runs) => for_each_run!(@ rows, runs, |$row, $run| $body),
+        }
+    };
+    (@ $rows:expr, $runs:expr, |$row:ident, $run:ident| $body:expr) => {
+        for $row in 0..$rows {
+            for $run in 0..$runs {
+                $body
+            }
+        }
+    };
+}
+
 /// A matrix that is written and read in runs of rows. Reuse does not allocate.
 #[derive(Clone, Default)]
 pub struct SavedMatrix {
@@ -47,10 +65,13 @@ impl SavedMatrix {
     /// Replaces the rows from `first` on. `rows` may be narrower than the matrix.
     pub fn write(&mut self, path: Path, first: usize, rows: View) {
         for band in bands(rows) {
-            overwrite_twice(|| {
-                dispatch!(path, Self::write_rows(self, first + band.start, rows.rows(band.clone())))
-            });
+            overwrite_twice(|| self.write_once(path, first + band.start, rows.rows(band.clone())));
         }
+    }
+
+    /// One run of [`Self::write`], to end a kernel for [`overwrite_twice`]. Its comparison then covers all that led to `rows`.
+    pub fn write_once(&mut self, path: Path, first: usize, rows: View) -> bool {
+        dispatch!(path, Self::write_rows(self, first, rows))
     }
 
     /// Fills `rows` with the rows from `first` on.
@@ -67,7 +88,11 @@ impl SavedMatrix {
         for band in bands(rows.view()) {
             let (first, factors) = (first + band.start, factors.map(|it| &it[band.clone()]));
             overwrite_twice(|| {
-                dispatch!(path, Self::read_rows(self, first, factors, rows.rows_mut(band.clone())))
+                let rows = rows.rows_mut(band.clone());
+                match factors {
+                    Some(factors) => dispatch!(path, Self::read_rows(self, first, Scaled(factors), rows)),
+                    None => dispatch!(path, Self::read_rows(self, first, Plain, rows)),
+                }
             });
         }
     }
@@ -96,17 +121,15 @@ impl SavedMatrix {
         let (step, whole) = (self.row_words, if self.rounds { rows.width() / RUN } else { 0 });
         assert!(whole * LANES <= step);
         let saved = &mut self.words[first * step..][..rows.height() * step];
-        let (from, to) = (rows.values.as_ptr(), saved.as_mut_ptr());
-        for row in 0..rows.height() {
-            for run in 0..whole {
-                prefetch_line(to.wrapping_add(row * step + run * LANES + PREFETCHED_WORDS));
-                // SAFETY: a view holds all of its rows, and `saved` has room for `whole` vectors of each.
-                unsafe {
-                    let values: &[f32; RUN] = &*from.add(row * rows.stride + run * RUN).cast();
-                    writer.store(round_run(values), &mut *to.add(row * step + run * LANES).cast());
-                }
+        let (from, stride, to) = (rows.values.as_ptr(), rows.stride, saved.as_mut_ptr());
+        for_each_run!(rows.height(), whole, |row, run| {
+            prefetch_line(to.wrapping_add(row * step + run * LANES + PREFETCHED_WORDS));
+            // SAFETY: a view holds all of its rows, and `saved` has room for `whole` vectors of each.
+            unsafe {
+                let values: &[f32; RUN] = &*from.add(row * stride + run * RUN).cast();
+                writer.store(round_run(values), &mut *to.add(row * step + run * LANES).cast());
             }
-        }
+        });
         for row in 0..if whole * RUN < rows.width() { rows.height() } else { 0 } {
             let (rest, words) =
                 (&rows.row(row)[whole * RUN..], &mut saved[row * step..][whole * LANES..step]);
@@ -121,36 +144,35 @@ impl SavedMatrix {
     }
 
     #[inline(always)]
-    fn read_rows<V: Vector>(&self, first: usize, factors: Option<&[f32]>, mut rows: ViewMut) -> bool {
+    fn read_rows<V: Vector>(&self, first: usize, factors: impl Factors, mut rows: ViewMut) -> bool {
         let mut writer = Overwriter::<V>::new();
         let (step, whole) = (self.row_words, if self.rounds { rows.width() / RUN } else { 0 });
         assert!(whole * LANES <= step);
         let saved = &self.words[first * step..][..rows.height() * step];
-        let (from, to) = (saved.as_ptr(), rows.values.as_mut_ptr());
-        let factor_of = |row: usize| factors.map_or(1.0, |factors| factors[row]);
-        for row in 0..rows.height() {
-            let factor = V::splat(factor_of(row));
-            for run in 0..whole {
-                prefetch_line(from.wrapping_add(row * step + run * LANES + PREFETCHED_WORDS));
-                // SAFETY: a view holds all of its rows, and `saved` holds `whole` vectors of each.
-                unsafe {
-                    let values: &mut [f32; RUN] = &mut *to.add(row * rows.stride + run * RUN).cast();
-                    write_run(
-                        V::load(&*from.add(row * step + run * LANES).cast()),
-                        factor,
-                        values,
-                        &mut writer,
-                    );
-                }
+        let (from, to, stride) = (saved.as_ptr(), rows.values.as_mut_ptr(), rows.stride);
+        for_each_run!(rows.height(), whole, |row, run| {
+            prefetch_line(from.wrapping_add(row * step + run * LANES + PREFETCHED_WORDS));
+            // SAFETY: a view holds all of its rows, and `saved` holds `whole` vectors of each.
+            unsafe {
+                let values: &mut [f32; RUN] = &mut *to.add(row * stride + run * RUN).cast();
+                write_run(
+                    V::load(&*from.add(row * step + run * LANES).cast()),
+                    (factors, row),
+                    values,
+                    &mut writer,
+                );
             }
-        }
+        });
         for row in 0..if whole * RUN < rows.width() { rows.height() } else { 0 } {
             let (rest, words) =
                 (&mut rows.row_mut(row)[whole * RUN..], &saved[row * step..][whole * LANES..step]);
-            let factor = V::splat(factor_of(row));
             match self.rounds {
-                true => write_run(V::read(&words[..LANES], 0), factor, rest, &mut writer),
-                false => for_lanes!(rest.len(), |at| writer.write(V::read(words, at) * factor, rest, at)),
+                true => write_run(V::read(&words[..LANES], 0), (factors, row), rest, &mut writer),
+                false => for_lanes!(rest.len(), |at| writer.write(
+                    factors.apply(V::read(words, at), row),
+                    rest,
+                    at
+                )),
             }
         }
         writer.has_changed()
@@ -163,11 +185,42 @@ fn round_run<V: Vector>(run: &[f32]) -> V {
 }
 
 #[inline(always)]
-fn write_run<V: Vector>(words: V, factor: V, run: &mut [f32], writer: &mut Overwriter<V>) {
+fn write_run<V: Vector>(
+    words: V,
+    (factors, row): (impl Factors, usize),
+    run: &mut [f32],
+    writer: &mut Overwriter<V>,
+) {
     let [first, second] = words.split_high_halves();
-    writer.write(first * factor, run, 0);
+    let [first, second] = [factors.apply(first, row), factors.apply(second, row)];
+    writer.write(first, run, 0);
     if run.len() > LANES {
-        writer.write(second * factor, run, LANES);
+        writer.write(second, run, LANES);
+    }
+}
+
+/// What the rows that are read get multiplied by.
+trait Factors: Copy {
+    fn apply<V: Vector>(self, values: V, row: usize) -> V;
+}
+
+#[derive(Clone, Copy)]
+struct Plain;
+
+impl Factors for Plain {
+    #[inline(always)]
+    fn apply<V: Vector>(self, values: V, _: usize) -> V {
+        values
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Scaled<'a>(&'a [f32]);
+
+impl Factors for Scaled<'_> {
+    #[inline(always)]
+    fn apply<V: Vector>(self, values: V, row: usize) -> V {
+        values * V::splat(self.0[row])
     }
 }
 

@@ -8,6 +8,7 @@
 use std::hint::black_box;
 use std::ops::Range;
 
+use crate::vector::array_at_mut;
 use crate::{Checksum, LANES, Matrix, Path, Vector, View, ViewMut, dispatch, for_lanes, tiles, with_room};
 
 /// A matrix whose size depends on the model is changed in bands of about so many values. Each thread keeps a copy of a band.
@@ -83,42 +84,64 @@ pub fn bands(matrix: View) -> impl Iterator<Item = Range<usize>> + use<> {
 }
 
 /// Writes vectors, and notes the bits in which they differ from what they replace.
-pub struct Overwriter<V>(V);
+pub struct Overwriter<V> {
+    of_vectors: V,
+    of_values: u32,
+}
 
 impl<V: Vector> Overwriter<V> {
     /// It has changed nothing yet.
     #[inline(always)]
     #[allow(clippy::new_without_default)]
     pub fn new() -> Self {
-        Self(V::splat(0.0))
+        Self { of_vectors: V::splat(0.0), of_values: 0 }
     }
 
-    /// As [`Vector::store`], and returns `vector`. It compares after storing, so the register cannot change unnoticed.
+    /// As [`Vector::store`], and returns `vector`.
     #[inline(always)]
     pub fn store(&mut self, vector: V, line: &mut [f32; LANES]) -> V {
-        let old = V::load(line);
+        self.store_as(V::load(line), vector, line)
+    }
+
+    /// The same where the earlier run wrote elsewhere. It compares after storing, so the register cannot change unnoticed.
+    #[inline(always)]
+    pub(crate) fn store_as(&mut self, earlier: V, vector: V, line: &mut [f32; LANES]) -> V {
         vector.store(line);
         let vector = vector.opaque();
-        self.0 = self.0.or_difference(old, vector);
+        self.of_vectors = self.of_vectors.or_difference(earlier, vector);
         vector
+    }
+
+    /// Likewise for [`Vector::store_partial`].
+    #[inline(always)]
+    pub(crate) fn store_partial_as(&mut self, earlier: V, vector: V, values: &mut [f32]) {
+        vector.store_partial(values);
+        // Reading it back would wait until the store has reached the cache.
+        self.of_vectors =
+            self.of_vectors.or_difference(earlier, vector.opaque().first_or(values.len(), earlier));
     }
 
     /// As [`Vector::write`].
     #[inline(always)]
     pub fn write(&mut self, vector: V, row: &mut [f32], at: usize) {
-        if at + LANES <= row.len() {
-            self.store(vector, &mut row[at..at + LANES].as_chunks_mut().0[0]);
+        if let Some(line) = array_at_mut(row, at) {
+            self.store(vector, line);
         } else {
-            let old = V::read(row, at);
-            vector.write(row, at);
-            self.0 = self.0.or_difference(old, V::read(row, at));
+            self.store_partial_as(V::read(row, at), vector, &mut row[at..]);
         }
+    }
+
+    /// Writes a single value.
+    #[inline(always)]
+    pub fn set(&mut self, value: f32, place: &mut f32) {
+        let earlier = std::mem::replace(place, value);
+        self.of_values |= earlier.to_bits() ^ black_box(place).to_bits();
     }
 
     /// Whether any bit has changed.
     #[inline(always)]
     pub fn has_changed(self) -> bool {
-        self.0.largest_bits() != 0
+        self.of_vectors.largest_bits() | self.of_values != 0
     }
 }
 
@@ -126,7 +149,8 @@ impl<V: Vector> Overwriter<V> {
 #[derive(Default)]
 struct Copies(Matrix);
 
-/// [`twice`], for a kernel that changes `matrices` in place. Its first run is on copies that no plan of memory counts, so they
+/// [`twice`], for a kernel that changes `matrices` in place and does not suit [`rewrite_twice`](crate::rewrite_twice). Its
+/// first run is on copies that no plan of memory counts, so they
 /// must be small. A copy of a view from [`Matrix::shaped`] is such a view too.
 pub fn update_twice<const N: usize, Output: Eq>(
     matrices: [ViewMut; N],

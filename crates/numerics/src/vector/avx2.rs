@@ -7,7 +7,7 @@
 use std::arch::x86_64::*;
 use std::ops::{Add, Div, Mul, Sub};
 
-use super::{ADD, ADD_INTEGERS, Join, LANES, LEAST_FACTOR_BITS, Vector};
+use super::{ADD, ADD_INTEGERS, Join, LANES, LARGER_BITS, LEAST_FACTOR_BITS, Vector};
 
 #[doc(hidden)]
 #[derive(Clone, Copy)]
@@ -89,6 +89,9 @@ fn join<const JOIN: Join>(a: __m256, b: __m256) -> __m256 {
             ADD_INTEGERS => {
                 _mm256_castsi256_ps(_mm256_add_epi32(_mm256_castps_si256(a), _mm256_castps_si256(b)))
             }
+            LARGER_BITS => {
+                _mm256_castsi256_ps(_mm256_max_epu32(_mm256_castps_si256(a), _mm256_castps_si256(b)))
+            }
             ADD => _mm256_add_ps(a, b),
             _ => _mm256_max_ps(a, b),
         }
@@ -148,6 +151,13 @@ macro_rules! reduce {
 #[target_feature(enable = "avx2")]
 fn opaque(mut value: __m256) -> __m256 {
     unsafe { std::arch::asm!("/* {} */", inout(ymm_reg) value, options(nostack, preserves_flags)) };
+    value
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+fn in_turn(mut value: __m256) -> __m256 {
+    unsafe { std::arch::asm!("/* {} */", inout(ymm_reg) value, options(nomem, nostack, preserves_flags)) };
     value
 }
 
@@ -365,6 +375,11 @@ impl Vector for Avx2 {
     }
 
     #[inline(always)]
+    fn in_turn(self) -> Self {
+        unsafe { Self(in_turn(self.0), in_turn(self.1)) }
+    }
+
+    #[inline(always)]
     fn rotate_bits(self) -> Self {
         let [low, high] = self.bits();
         unsafe {
@@ -393,10 +408,14 @@ impl Vector for Avx2 {
     #[inline(always)]
     fn store_low_bytes(self, bytes: &mut [u8; LANES]) {
         unsafe {
-            let words = _mm256_and_si256(_mm256_castps_si256(words_along(self)), _mm256_set1_epi16(0xff));
-            let packed =
-                _mm_packus_epi16(_mm256_castsi256_si128(words), _mm256_extracti128_si256::<1>(words));
-            _mm_storeu_si128(bytes.as_mut_ptr().cast(), packed);
+            // Each half of a register gathers its four bytes, and one permutation puts those in order.
+            let ([low, high], gathered) = (self.bits(), _mm256_set1_epi32(0x0c08_0400));
+            let both = _mm256_blend_epi32::<0xaa>(
+                _mm256_shuffle_epi8(low, gathered),
+                _mm256_shuffle_epi8(high, gathered),
+            );
+            let ordered = _mm256_permutevar8x32_epi32(both, _mm256_setr_epi32(0, 4, 1, 5, 0, 4, 1, 5));
+            _mm_storeu_si128(bytes.as_mut_ptr().cast(), _mm256_castsi256_si128(ordered));
         }
     }
 

@@ -70,6 +70,13 @@ fn words_across(mut low: __m512, high: __m512) -> __m512 {
     low
 }
 
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn in_turn(mut value: __m512) -> __m512 {
+    unsafe { std::arch::asm!("/* {} */", inout(zmm_reg) value, options(nomem, nostack, preserves_flags)) };
+    value
+}
+
 macro_rules! operator {
     ($name:ident, $method:ident, $intrinsic:ident) => {
         impl $name for Avx512 {
@@ -309,6 +316,11 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn opaque(self) -> Self {
         unsafe { Self(opaque(self.0)) }
+    }
+
+    #[inline(always)]
+    fn in_turn(self) -> Self {
+        unsafe { Self(in_turn(self.0)) }
     }
 
     #[inline(always)]

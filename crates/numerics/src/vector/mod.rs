@@ -26,13 +26,36 @@ pub const LANES: usize = 16;
 /// `vdpbf16ps` differs from two fused multiply-adds.
 pub(crate) const LEAST_FACTOR_BITS: u32 = (127 - 56) << 23;
 
+/// Whether `N` values from `at` on lie within `len`. Loops and accesses all ask in this way, which cannot overflow, so that the
+/// compiler sees one question and asks it once. Asking again would cost a short loop as much as its arithmetic.
+#[inline(always)]
+pub fn fits<const N: usize>(at: usize, len: usize) -> bool {
+    at < len.saturating_sub(N - 1)
+}
+
+/// `N` values from `at` on, if there are so many.
+#[inline(always)]
+#[allow(unsafe_code)]
+pub(crate) fn array_at<T, const N: usize>(values: &[T], at: usize) -> Option<&[T; N]> {
+    // SAFETY: they lie within `values`.
+    if fits::<N>(at, values.len()) { Some(unsafe { &*values.as_ptr().add(at).cast() }) } else { None }
+}
+
+/// The same, to write.
+#[inline(always)]
+#[allow(unsafe_code)]
+pub(crate) fn array_at_mut<T, const N: usize>(values: &mut [T], at: usize) -> Option<&mut [T; N]> {
+    // SAFETY: they lie within `values`.
+    if fits::<N>(at, values.len()) { Some(unsafe { &mut *values.as_mut_ptr().add(at).cast() }) } else { None }
+}
+
 /// `for_lanes!(len, |at| body)` runs `body` at the start of each vector in a row of `len` values. A last, partial
 /// vector gets its own copy of the body, which lets the compiler drop the checks from the main loop.
 #[macro_export]
 macro_rules! for_lanes {
     ($len:expr, |$at:ident| $body:expr) => {{
         let (len, mut $at): (usize, usize) = ($len, 0);
-        while $at + $crate::LANES <= len {
+        while $crate::fits::<{ $crate::LANES }>($at, len) {
             $body;
             $at += $crate::LANES;
         }
@@ -48,12 +71,12 @@ macro_rules! for_lanes {
 macro_rules! for_groups {
     ($vector:ty, $count:expr, |$at:ident, $size:ident| $body:expr) => {{
         let (count, mut $at): (usize, usize) = ($count, 0);
-        while <$vector>::MANY_REGISTERS && $at + 4 <= count {
+        while <$vector>::MANY_REGISTERS && $crate::fits::<4>($at, count) {
             const $size: usize = 4;
             $body;
             $at += $size;
         }
-        while $at + 2 <= count {
+        while $crate::fits::<2>($at, count) {
             const $size: usize = 2;
             $body;
             $at += $size;
@@ -156,6 +179,13 @@ pub trait Vector:
     /// The larger of `self`, which has no sign, and the magnitude of `other`. A NaN is larger than any number.
     fn max_magnitude(self, other: Self) -> Self;
 
+    /// The same value, which is computed before any that later passes through here. The compiler would otherwise finish one
+    /// chain of dependent steps before it begins the next.
+    #[inline(always)]
+    fn in_turn(self) -> Self {
+        self
+    }
+
     /// The larger of the two magnitudes. A NaN may be lost.
     #[inline(always)]
     fn larger_magnitude(self, other: Self) -> Self {
@@ -185,6 +215,12 @@ pub trait Vector:
         Self::join_each::<LARGER>(rows)
     }
 
+    /// Lane `i` is `rows[i].largest_bits()`, if they have no sign.
+    #[inline(always)]
+    fn largest_bits_of_each(rows: &[Self; LANES]) -> Self {
+        Self::join_each::<LARGER_BITS>(rows)
+    }
+
     #[doc(hidden)]
     #[inline(always)]
     fn join_each<const JOIN: Join>(rows: &[Self; LANES]) -> Self {
@@ -201,8 +237,8 @@ pub trait Vector:
     /// Reads `row[at..]`, with zeros past its end.
     #[inline(always)]
     fn read(row: &[f32], at: usize) -> Self {
-        if at + LANES <= row.len() {
-            Self::load(&row[at..at + LANES].as_chunks().0[0])
+        if let Some(line) = array_at(row, at) {
+            Self::load(line)
         } else if at < row.len() {
             Self::load_partial(&row[at..])
         } else {
@@ -214,7 +250,8 @@ pub trait Vector:
     /// Reads `N` whole lines from `at` on.
     #[inline(always)]
     fn load_each<const N: usize>(lines: &[[f32; LANES]], at: usize) -> [Self; N] {
-        let (mut vectors, lines) = ([Self::splat(0.0); N], &lines[at..at + N]);
+        let (mut vectors, lines) =
+            ([Self::splat(0.0); N], array_at::<_, N>(lines, at).expect("it has so many lines"));
         for i in 0..N {
             vectors[i] = Self::load(&lines[i]);
         }
@@ -224,8 +261,8 @@ pub trait Vector:
     /// Writes `row[at..]`, as far as it goes.
     #[inline(always)]
     fn write(self, row: &mut [f32], at: usize) {
-        if at + LANES <= row.len() {
-            self.store(&mut row[at..at + LANES].as_chunks_mut().0[0]);
+        if let Some(line) = array_at_mut(row, at) {
+            self.store(line);
         } else {
             self.store_partial(&mut row[at..]);
         }
@@ -250,6 +287,7 @@ type Join = u8;
 const ADD: Join = 0;
 const ADD_INTEGERS: Join = 1;
 const LARGER: Join = 2;
+const LARGER_BITS: Join = 3;
 
 /// One level of [`Vector::sums`]: half as many vectors, each for twice as many rows.
 #[inline(always)]
@@ -260,6 +298,7 @@ fn fold<V: Vector, const JOIN: Join, const HALF: usize>(rows: &[V]) -> [V; HALF]
         folded[row] = match JOIN {
             ADD => low + high,
             ADD_INTEGERS => low.add_integers(high),
+            LARGER_BITS => low.max_magnitude(high),
             _ => low.max(high),
         };
     }
@@ -286,7 +325,7 @@ pub fn sigmoid_each<V: Vector, const N: usize>(mut values: [V; N]) -> [V; N] {
     }
     let (fractions, wholes) = exp2_factors(values);
     for i in 0..N {
-        values[i] = V::splat(1.0) / fractions[i].mul_add(wholes[i], V::splat(1.0));
+        values[i] = (V::splat(1.0) / fractions[i].mul_add(wholes[i], V::splat(1.0))).in_turn();
     }
     values
 }
@@ -302,18 +341,18 @@ fn exp2_factors<V: Vector, const N: usize>(mut powers: [V; N]) -> ([V; N], [V; N
     const POLYNOMIAL: [f32; 6] = [1.326_472_7e-3, 9.671_513e-3, 5.550_733_6e-2, 0.240_222_42, 0.693_147, 1.0];
     let (mut fractions, mut wholes) = ([V::splat(POLYNOMIAL[0]); N], powers);
     for i in 0..N {
-        powers[i] = V::splat(64.0).min(V::splat(-64.0).max(powers[i]));
+        powers[i] = V::splat(64.0).min(V::splat(-64.0).max(powers[i])).in_turn();
     }
     for i in 0..N {
         wholes[i] = powers[i] + V::splat(SHIFTER);
     }
     for i in 0..N {
-        powers[i] = powers[i] - (wholes[i] - V::splat(SHIFTER));
+        powers[i] = (powers[i] - (wholes[i] - V::splat(SHIFTER))).in_turn();
         wholes[i] = wholes[i].low_bits_as_exponent();
     }
     for degree in 1..POLYNOMIAL.len() {
         for i in 0..N {
-            fractions[i] = fractions[i].mul_add(powers[i], V::splat(POLYNOMIAL[degree]));
+            fractions[i] = fractions[i].mul_add(powers[i], V::splat(POLYNOMIAL[degree])).in_turn();
         }
     }
     (fractions, wholes)
