@@ -1,10 +1,13 @@
 //! The form in which rows travel between hosts.
 //!
 //! A row's bytes depend on that row alone, and a value that is not finite decodes as one that is not.
+#![allow(clippy::needless_range_loop)]
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LANES, Path, Precision, Vector, dispatch};
+use crate::precision::from_bf16;
+use crate::prefetch::prefetch_line;
+use crate::{LANES, Overwriter, Path, Precision, Vector, View, ViewMut, dispatch, for_groups, tiles};
 
 /// Values that share a scale in [`RowPrecision::Int8`]. One large channel then coarsens only its neighbours.
 const RUN: usize = 2 * LANES;
@@ -40,112 +43,246 @@ impl RowPrecision {
         }
     }
 
-    /// Writes a row to `bytes`, which needs no alignment.
-    pub fn encode(self, values: &[f32], bytes: &mut [u8]) {
-        dispatch!(Path::chosen(), Self::encode_with(self, values, bytes));
+    /// Writes `rows` to `bytes`, where they begin `stride` apart and need no alignment.
+    pub fn encode(self, rows: View, bytes: &mut [u8], stride: usize) {
+        self.encode_fetching(rows, bytes, stride, 0);
     }
 
-    /// The inverse of [`Self::encode`].
-    pub fn decode(self, bytes: &[u8], values: &mut [f32]) {
-        dispatch!(Path::chosen(), Self::decode_with(self, bytes, values));
-    }
-
-    #[inline(always)]
-    pub(crate) fn encode_with<V: Vector>(self, values: &[f32], bytes: &mut [u8]) {
-        match self {
-            Self::Int8 => encode_int8::<V>(values, bytes),
-            Self::Bf16 => Precision::Bf16.encode(values, bytes),
-            Self::F32 => Precision::F32.encode(values, bytes),
+    /// The same, and for each run it prefetches the line that lies so many values `ahead`.
+    pub(crate) fn encode_fetching(self, rows: View, bytes: &mut [u8], stride: usize, ahead: usize) {
+        let floats = match self {
+            Self::Int8 => return dispatch!(Path::chosen(), encode_int8(rows, bytes, stride, ahead)),
+            Self::Bf16 => Precision::Bf16,
+            Self::F32 => Precision::F32,
+        };
+        for row in 0..rows.height() {
+            floats.encode(rows.row(row), &mut bytes[row * stride..][..self.bytes(rows.width())]);
         }
     }
 
+    /// The inverse of [`Self::encode`], as a kernel for [`overwrite_twice`](crate::overwrite_twice).
+    pub fn decode(self, bytes: &[u8], stride: usize, rows: ViewMut) -> bool {
+        self.decode_each(|row| &bytes[row * stride..], rows, 0)
+    }
+
+    /// The same for rows that lie anywhere. `ahead` is as for [`Self::encode_fetching`].
     #[inline(always)]
-    pub(crate) fn decode_with<V: Vector>(self, bytes: &[u8], values: &mut [f32]) {
+    pub(crate) fn decode_each<'a>(
+        self,
+        bytes_of: impl Fn(usize) -> &'a [u8],
+        rows: ViewMut,
+        ahead: usize,
+    ) -> bool {
         match self {
-            Self::Int8 => decode_int8::<V>(bytes, None, values),
-            Self::Bf16 => Precision::Bf16.decode(bytes, values),
-            Self::F32 => Precision::F32.decode(bytes, values),
+            Self::Int8 => dispatch!(Path::chosen(), Runs::decode_rows(INT8, bytes_of, rows, ahead)),
+            Self::Bf16 => dispatch!(Path::chosen(), Runs::decode_rows(BF16, bytes_of, rows, ahead)),
+            Self::F32 => dispatch!(Path::chosen(), Runs::decode_rows(F32, bytes_of, rows, ahead)),
         }
     }
 
-    /// Adds `factor` times an encoded row to `sums`.
+    /// Likewise, but each row of `sums` becomes the sum of its terms, in order.
     #[inline(always)]
-    pub(crate) fn add_scaled<V: Vector>(self, bytes: &[u8], factor: f32, sums: &mut [f32]) {
-        assert_eq!(bytes.len(), self.bytes(sums.len()));
+    pub(crate) fn add_up<'a>(
+        self,
+        terms_of: impl Fn(usize) -> &'a [Term<'a>],
+        sums: ViewMut,
+        ahead: usize,
+    ) -> bool {
         match self {
-            Self::Int8 => decode_int8::<V>(bytes, Some(factor), sums),
-            Self::Bf16 => add_values(bytes, factor, sums, crate::precision::from_bf16),
-            Self::F32 => add_values(bytes, factor, sums, f32::from_le_bytes),
+            Self::Int8 => dispatch!(Path::chosen(), Runs::add_up_rows(INT8, terms_of, sums, ahead)),
+            Self::Bf16 => dispatch!(Path::chosen(), Runs::add_up_rows(BF16, terms_of, sums, ahead)),
+            Self::F32 => dispatch!(Path::chosen(), Runs::add_up_rows(F32, terms_of, sums, ahead)),
+        }
+    }
+}
+
+/// An encoded row, which other bytes may follow, and its factor.
+pub(crate) type Term<'a> = (&'a [u8], f32);
+
+/// A precision, by the bytes of a whole run.
+#[derive(Clone, Copy)]
+struct Runs<const BYTES: usize>;
+
+const INT8: Runs<RUN_BYTES> = Runs;
+const BF16: Runs<{ 2 * RUN }> = Runs;
+const F32: Runs<{ 4 * RUN }> = Runs;
+
+impl<const BYTES: usize> Runs<BYTES> {
+    /// A run's values, and what they must be multiplied by.
+    #[inline(always)]
+    fn read<V: Vector>(self, run: &[u8; BYTES]) -> ([V; 2], f32) {
+        let mut values = [0.0; RUN];
+        if BYTES == RUN_BYTES {
+            let (halves, step) =
+                (run[SCALE_BYTES..].as_chunks().0, from_bf16([run[0], run[1]]) * (1.0 / STEPS));
+            return ([V::load_bytes(&halves[0]), V::load_bytes(&halves[1])], step);
+        } else if BYTES == 2 * RUN {
+            for at in 0..RUN {
+                values[at] = from_bf16(run.as_chunks().0[at]);
+            }
+        } else {
+            bytemuck::cast_slice_mut(&mut values).copy_from_slice(run);
+        }
+        ([V::read(&values, 0), V::read(&values, LANES)], 1.0)
+    }
+
+    /// The short run with which a `row` of so many values ends, padded with zeros.
+    fn last(self, row: &[u8], values: usize) -> [u8; BYTES] {
+        let (mut padded, len) = ([0; BYTES], BYTES - (RUN - values % RUN) * (BYTES / RUN));
+        padded[..len].copy_from_slice(&row[values / RUN * BYTES..][..len]);
+        padded
+    }
+
+    #[inline(always)]
+    fn decode_rows<'a, V: Vector>(
+        self,
+        bytes_of: impl Fn(usize) -> &'a [u8],
+        mut rows: ViewMut,
+        ahead: usize,
+    ) -> bool {
+        let (width, mut writer) = (rows.width(), Overwriter::<V>::new());
+        for row in 0..rows.height() {
+            let (bytes, (whole, rest)) = (bytes_of(row), rows.row_mut(row).as_chunks_mut::<RUN>());
+            let encoded = &bytes.as_chunks().0[..whole.len()];
+            for run in 0..whole.len() {
+                prefetch_line(whole[run].as_ptr().wrapping_add(ahead));
+                write_run(scaled(self.read(&encoded[run])), &mut whole[run], &mut writer);
+            }
+            if !rest.is_empty() {
+                write_run(scaled(self.read(&self.last(bytes, width))), rest, &mut writer);
+            }
+        }
+        writer.has_changed()
+    }
+
+    #[inline(always)]
+    fn add_up_rows<'a, V: Vector>(
+        self,
+        terms_of: impl Fn(usize) -> &'a [Term<'a>],
+        mut sums: ViewMut,
+        ahead: usize,
+    ) -> bool {
+        let (width, zeros, mut writer) = (sums.width(), [V::splat(0.0); 2], Overwriter::<V>::new());
+        for row in 0..sums.height() {
+            let (terms, (whole, rest)) = (terms_of(row), sums.row_mut(row).as_chunks_mut::<RUN>());
+            for_groups!(V, whole.len(), |first, N| {
+                let mut sums = [zeros; N];
+                for &(bytes, factor) in terms {
+                    let encoded = &bytes[first * BYTES..(first + N) * BYTES].as_chunks().0[..N];
+                    for i in 0..N {
+                        sums[i] = add_term(sums[i], self.read(&encoded[i]), factor);
+                    }
+                }
+                for i in 0..N {
+                    prefetch_line(whole[first + i].as_ptr().wrapping_add(ahead));
+                    write_run(sums[i], &mut whole[first + i], &mut writer);
+                }
+            });
+            if !rest.is_empty() {
+                let mut sums = zeros;
+                for &(bytes, factor) in terms {
+                    sums = add_term(sums, self.read(&self.last(bytes, width)), factor);
+                }
+                write_run(sums, rest, &mut writer);
+            }
+        }
+        writer.has_changed()
+    }
+}
+
+#[inline(always)]
+fn write_run<V: Vector>([first, second]: [V; 2], run: &mut [f32], writer: &mut Overwriter<V>) {
+    writer.write(first, run, 0);
+    if run.len() > LANES {
+        writer.write(second, run, LANES);
+    }
+}
+
+#[inline(always)]
+fn scaled<V: Vector>(([first, second], step): ([V; 2], f32)) -> [V; 2] {
+    [first * V::splat(step), second * V::splat(step)]
+}
+
+#[inline(always)]
+fn add_term<V: Vector>(sums: [V; 2], ([first, second], step): ([V; 2], f32), factor: f32) -> [V; 2] {
+    let factor = V::splat(step * factor);
+    [first.mul_add(factor, sums[0]), second.mul_add(factor, sums[1])]
+}
+
+/// It goes by blocks of up to sixteen runs, which share the slow instructions that make their scales.
+#[inline(always)]
+fn encode_int8<V: Vector>(rows: View, bytes: &mut [u8], stride: usize, ahead: usize) {
+    let (together, mut terms) = ((LANES / rows.width().div_ceil(RUN).max(1)).max(1), [V::splat(0.0); LANES]);
+    for few in tiles(rows.height(), together) {
+        for columns in tiles(rows.width(), LANES * RUN) {
+            let bytes = &mut bytes[few.start * stride + columns.start / RUN * RUN_BYTES..];
+            let block = rows.part(few.clone(), columns);
+            write_block::<V>(block, &scales_of(block, &mut terms, ahead), bytes, stride);
+        }
+    }
+}
+
+/// For each run, its scale and then what its values are multiplied by. A scale is the largest magnitude, rounded up to
+/// bfloat16. Comparing bits keeps a NaN.
+#[inline(always)]
+fn scales_of<V: Vector>(block: View, terms: &mut [V; LANES], ahead: usize) -> [[f32; LANES]; 2] {
+    let (mut lane, [mut scales, mut per_units]) = (0, [[0.0; LANES]; 2]);
+    for row in 0..block.height() {
+        let (whole, rest) = block.row(row).as_chunks::<RUN>();
+        for run in whole {
+            prefetch_line(run.as_ptr().wrapping_add(ahead));
+            (terms[lane % LANES], lane) = (magnitudes_of(run), lane + 1);
+        }
+        if !rest.is_empty() {
+            (terms[lane % LANES], lane) = (magnitudes_of(rest), lane + 1);
+        }
+    }
+    V::largest_bits_of_each(terms).store(&mut scales);
+    for scale in std::hint::black_box(&mut scales) {
+        *scale = f32::from_bits(((scale.to_bits() + 0xffff) >> 16).clamp(SCALE_BITS.0, SCALE_BITS.1) << 16);
+    }
+    (V::splat(STEPS) / V::load(&scales)).store(&mut per_units);
+    [scales, per_units]
+}
+
+#[inline(always)]
+fn magnitudes_of<V: Vector>(run: &[f32]) -> V {
+    V::splat(0.0).max_magnitude(V::read(run, 0)).max_magnitude(V::read(run, LANES))
+}
+
+#[inline(always)]
+fn write_block<V: Vector>(
+    block: View,
+    [scales, per_units]: &[[f32; LANES]; 2],
+    bytes: &mut [u8],
+    stride: usize,
+) {
+    let (row_bytes, mut lane) = (RowPrecision::Int8.bytes(block.width()), 0);
+    for row in 0..block.height() {
+        let (whole, rest) = block.row(row).as_chunks::<RUN>();
+        let (encoded, encoded_rest) =
+            bytes[row * stride..][..row_bytes].split_at_mut(whole.len() * RUN_BYTES);
+        let encoded = &mut encoded.as_chunks_mut().0[..whole.len()];
+        for run in 0..whole.len() {
+            encode_run::<V>(&whole[run], scales[lane % LANES], per_units[lane % LANES], &mut encoded[run]);
+            lane += 1;
+        }
+        if !rest.is_empty() {
+            let mut padded = [0; RUN_BYTES];
+            encode_run::<V>(rest, scales[lane % LANES], per_units[lane % LANES], &mut padded);
+            encoded_rest.copy_from_slice(&padded[..encoded_rest.len()]);
+            lane += 1;
         }
     }
 }
 
 #[inline(always)]
-fn add_values<const N: usize>(bytes: &[u8], factor: f32, sums: &mut [f32], decode: impl Fn([u8; N]) -> f32) {
-    for (sum, &value) in sums.iter_mut().zip(bytes.as_chunks().0) {
-        *sum = decode(value).mul_add(factor, *sum);
-    }
-}
-
-/// A last, short run goes through a copy that is padded with zeros.
-#[inline(always)]
-fn encode_int8<V: Vector>(values: &[f32], bytes: &mut [u8]) {
-    assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
-    let ((runs, rest), (encoded, encoded_rest)) = (values.as_chunks::<RUN>(), bytes.as_chunks_mut());
-    for run in 0..runs.len() {
-        encode_run::<V>(&runs[run], &mut encoded[run]);
-    }
-    if !rest.is_empty() {
-        let mut padded = [0; RUN_BYTES];
-        encode_run::<V>(rest, &mut padded);
-        encoded_rest.copy_from_slice(&padded[..encoded_rest.len()]);
-    }
-}
-
-/// Writes `values`, or with a `factor` adds that multiple of the row to them.
-#[inline(always)]
-fn decode_int8<V: Vector>(bytes: &[u8], factor: Option<f32>, values: &mut [f32]) {
-    assert_eq!(bytes.len(), RowPrecision::Int8.bytes(values.len()));
-    let ((runs, rest), (encoded, encoded_rest)) = (values.as_chunks_mut::<RUN>(), bytes.as_chunks());
-    for run in 0..runs.len() {
-        decode_run::<V>(&encoded[run], factor, &mut runs[run]);
-    }
-    if !rest.is_empty() {
-        let mut padded = [0; RUN_BYTES];
-        padded[..encoded_rest.len()].copy_from_slice(encoded_rest);
-        decode_run::<V>(&padded, factor, rest);
-    }
-}
-
-/// The scale is the largest magnitude, rounded up to bfloat16. Comparing bits keeps a NaN.
-#[inline(always)]
-fn encode_run<V: Vector>(values: &[f32], bytes: &mut [u8; RUN_BYTES]) {
-    let ((scale, bytes), halves) =
-        (bytes.split_at_mut(SCALE_BYTES), [V::read(values, 0), V::read(values, LANES)]);
-    let largest = V::splat(0.0).max_magnitude(halves[0]).max_magnitude(halves[1]).largest_bits();
-    let scale_bits = largest.div_ceil(1 << 16).clamp(SCALE_BITS.0, SCALE_BITS.1);
-    scale.copy_from_slice(&(scale_bits as u16).to_le_bytes());
-    let per_unit = V::splat(STEPS / f32::from_bits(scale_bits << 16));
-    for (half, bytes) in halves.into_iter().zip(bytes.as_chunks_mut().0) {
-        (half * per_unit + V::splat(SHIFTER)).store_low_bytes(bytes);
-    }
-}
-
-/// An iterator here is not always inlined, and then takes several times as long as the work.
-#[inline(always)]
-#[allow(clippy::needless_range_loop)]
-fn decode_run<V: Vector>(bytes: &[u8; RUN_BYTES], factor: Option<f32>, values: &mut [f32]) {
-    let step = crate::precision::from_bf16([bytes[0], bytes[1]]) * (1.0 / STEPS);
-    let halves = bytes[SCALE_BYTES..].as_chunks().0;
+fn encode_run<V: Vector>(values: &[f32], scale: f32, per_unit: f32, bytes: &mut [u8; RUN_BYTES]) {
+    let (of_scale, bytes) = bytes.split_at_mut(SCALE_BYTES);
+    of_scale.copy_from_slice(&((scale.to_bits() >> 16) as u16).to_le_bytes());
     for half in 0..RUN / LANES {
-        let (at, bytes) = (half * LANES, V::load_bytes(&halves[half]));
-        if at < values.len() {
-            let decoded = match factor {
-                Some(factor) => bytes.mul_add(V::splat(step * factor), V::read(values, at)),
-                None => bytes * V::splat(step),
-            };
-            decoded.write(values, at);
-        }
+        let rounded = V::read(values, half * LANES) * V::splat(per_unit) + V::splat(SHIFTER);
+        rounded.store_low_bytes(&mut bytes.as_chunks_mut().0[half]);
     }
 }
 
@@ -155,9 +292,9 @@ mod tests {
 
     fn round_trip(values: &[f32]) -> Vec<f32> {
         let (mut bytes, mut decoded) = (vec![0; RowPrecision::Int8.bytes(values.len())], values.to_vec());
-        RowPrecision::Int8.encode(values, &mut bytes);
+        RowPrecision::Int8.encode(View::one_row(values), &mut bytes, 0);
         decoded.fill(7.0);
-        RowPrecision::Int8.decode(&bytes, &mut decoded);
+        RowPrecision::Int8.decode(&bytes, 0, ViewMut::one_row(&mut decoded));
         decoded
     }
 

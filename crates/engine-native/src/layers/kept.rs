@@ -4,7 +4,7 @@
 //! - The backward pass sees the same values whether they were kept or computed again, and each row is rounded by itself.
 //! - A bit that flips while they wait is noticed.
 
-use trimtab_numerics::{Checksum, RowPrecision, View, ViewMut, bands, expect_intact, twice, write_twice};
+use trimtab_numerics::{Checksum, RowPrecision, View, ViewMut, bands, expect_intact, overwrite_twice, twice};
 
 use crate::model::Model;
 
@@ -18,11 +18,10 @@ impl Model {
         let values = (2 * height * row_bytes).div_ceil(size_of::<f32>());
         let mut kept = vec![0.0; values + CHECKSUM_VALUES];
         let encode = |kept: &mut [f32]| {
-            let mut rows = bytemuck::cast_slice_mut(kept).chunks_exact_mut(row_bytes);
-            for matrix in matrices {
-                (0..height)
-                    .zip(&mut rows)
-                    .for_each(|(row, it)| self.kept_precision.encode(matrix.row(row), it));
+            for (matrix, bytes) in
+                matrices.iter().zip(bytemuck::cast_slice_mut(kept).chunks_mut(height * row_bytes))
+            {
+                self.kept_precision.encode(*matrix, bytes, row_bytes);
             }
         };
         // What is only copied is checked from end to end, and needs no second run.
@@ -42,20 +41,20 @@ impl Model {
     /// The inverse of [`Self::keep`].
     pub(super) fn restore(&self, kept: &[f32], mut matrices: [ViewMut; 2]) {
         let (encoded, checksum) = kept.split_at(kept.len() - CHECKSUM_VALUES);
-        let decode = |matrices: [ViewMut; 2]| {
-            let row_bytes = self.kept_precision.bytes(matrices[0].width());
-            let mut rows = bytemuck::cast_slice(encoded).chunks_exact(row_bytes);
-            for mut matrix in matrices {
-                let rows = (0..matrix.height()).zip(&mut rows);
-                rows.for_each(|(row, it)| self.kept_precision.decode(it, matrix.row_mut(row)));
+        let (height, row_bytes) = (matrices[0].height(), self.kept_precision.bytes(matrices[0].width()));
+        for (matrix, bytes) in
+            matrices.iter_mut().zip(bytemuck::cast_slice(encoded).chunks(height * row_bytes))
+        {
+            for rows in bands(matrix.view()) {
+                let bytes = &bytes[rows.start * row_bytes..];
+                let mut decode =
+                    || self.kept_precision.decode(bytes, row_bytes, matrix.rows_mut(rows.clone()));
+                if self.rounds_kept_values() { overwrite_twice(decode) } else { _ = decode() }
             }
-        };
-        let found = if self.rounds_kept_values() {
-            write_twice(matrices, decode);
-            checksum_of(&[View::one_row(encoded)])
-        } else {
-            decode(matrices.each_mut().map(|it| it.view_mut()));
-            checksum_of(&matrices.each_ref().map(|it| it.view()))
+        }
+        let found = match self.rounds_kept_values() {
+            true => checksum_of(&[View::one_row(encoded)]),
+            false => checksum_of(&matrices.each_ref().map(|it| it.view())),
         };
         expect_intact(found == bytemuck::cast_slice::<_, u32>(checksum));
     }

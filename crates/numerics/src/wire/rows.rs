@@ -3,9 +3,19 @@
 //! A row is one byte of *tag*, then `hidden` values in the job's precision. Rows that stay on their host
 //! take the same form, so where an expert runs cannot change a bit. The tag is the exclusive or of its token's index and
 //! all other bytes. So each reader notices a row that is in the place of another, or in which a bit has flipped.
+#![allow(clippy::needless_range_loop)]
 
-use crate::twice::BAND_VALUES;
-use crate::{MACS_PER_VALUE, Path, RowPrecision, Vector, dispatch, share, twice};
+use std::ops::Range;
+
+use crate::row_precision::Term;
+use crate::twice::CACHED_VALUES;
+use crate::{
+    LANES, MACS_PER_VALUE, Path, RowPrecision, View, ViewMut, expect_intact, overwrite_twice, prefetch,
+    share, tiles, with_room,
+};
+
+/// Rows lie scattered over buffers far larger than the cache, so they are fetched so many ahead.
+const ROWS_AHEAD: usize = 16;
 
 /// Threads share a token chunk's rows in runs of so many.
 pub const SHARED_ROWS: usize = 128;
@@ -18,8 +28,13 @@ pub struct RowFormat {
     pub hidden: usize,
 }
 
-/// A row is damaged, or belongs to another token than its place says.
-pub struct WrongRow;
+/// A row is damaged, or belongs to another token than its place says. It has this number among those that were read.
+#[derive(Debug, PartialEq, Eq)]
+pub struct WrongRow(pub usize);
+
+/// What a band held after its first run.
+#[derive(Default)]
+struct FirstRun(Vec<u8>);
 
 impl RowFormat {
     /// Rows of `hidden` values, rounded to `precision`.
@@ -33,41 +48,54 @@ impl RowFormat {
         1 + self.precision.bytes(self.hidden)
     }
 
-    /// So many rows stay in the cache from their first run to their second.
-    pub fn rows_in_a_band(self) -> usize {
-        BAND_VALUES.div_ceil(self.hidden)
+    /// So many rows stay in the first-level cache from their first run to their second.
+    fn band_rows(self) -> usize {
+        CACHED_VALUES.div_ceil(self.hidden)
     }
 
-    /// Writes the row of each of `tokens` to the start of an equal part of `rows`, [`twice()`]. Its tag also covers the rest of
-    /// that part, which a reader must then be given too.
-    pub fn encode(self, mut tokens: impl ExactSizeIterator<Item = u32>, values_td: &[f32], rows: &mut [u8]) {
-        let (stride, count, mut band) = (rows.len() / tokens.len(), self.rows_in_a_band(), Vec::new());
-        for (values_td, rows) in values_td.chunks(count * self.hidden).zip(rows.chunks_mut(count * stride)) {
-            band.clear();
-            band.extend(tokens.by_ref().take(count));
-            self.encode_band(&band, values_td, rows);
+    /// For each run over a band, how far ahead it prefetches values. They take turns at the next band's lines, so that neither
+    /// leaves the memory idle.
+    fn ahead(self) -> impl FnMut() -> usize {
+        let (band, mut line) = (self.band_rows() * self.hidden, LANES);
+        move || {
+            line ^= LANES;
+            band + line
         }
     }
 
-    fn encode_band(self, tokens: &[u32], values_td: &[f32], rows: &mut [u8]) {
-        twice(|| {
-            dispatch!(Path::chosen(), Self::encode_rows(self, tokens, values_td, rows));
-            crc32fast::hash(rows)
+    /// Writes the row of each of `tokens` to the start of an equal part of `rows`, [`twice`](crate::twice()). Its tag also covers
+    /// the rest of that part, which a reader must then be given too.
+    pub fn encode(self, mut tokens: impl ExactSizeIterator<Item = u32>, values_td: &[f32], rows: &mut [u8]) {
+        let (stride, count) = (rows.len() / tokens.len(), self.band_rows());
+        with_room(|FirstRun(first_run)| {
+            for (values_td, rows) in
+                values_td.chunks(count * self.hidden).zip(rows.chunks_mut(count * stride))
+            {
+                rows.chunks_mut(stride).zip(&mut tokens).for_each(|(row, token)| row[0] = token as u8);
+                self.encode_band(View::new(values_td, self.hidden), rows, stride, first_run);
+            }
         });
     }
 
-    #[inline(always)]
-    #[allow(clippy::needless_range_loop)]
-    fn encode_rows<V: Vector>(self, tokens: &[u32], values_td: &[f32], rows: &mut [u8]) {
-        let (stride, bytes) = (rows.len() / tokens.len(), self.bytes());
-        for at in 0..tokens.len() {
-            let values_d = &values_td[at * self.hidden..][..self.hidden];
-            self.precision.encode_with::<V>(values_d, &mut rows[at * stride..][1..bytes]);
-        }
-        // A row that had only just been written in narrower pieces could not be read yet.
-        for at in 0..tokens.len() {
-            rows[at * stride] = tag_of(tokens[at], &rows[at * stride..][1..stride]);
-        }
+    /// Each row begins with its token. The tags are made between the runs, so a flipped bit fails either them or the comparison.
+    fn encode_band(self, values: View, rows: &mut [u8], stride: usize, first_run: &mut Vec<u8>) {
+        let encode = std::hint::black_box(
+            RowPrecision::encode_fetching as fn(RowPrecision, View, &mut [u8], usize, usize),
+        );
+        let mut ahead = self.ahead();
+        encode(self.precision, values, &mut rows[1..], stride, ahead());
+        Path::chosen().run(
+            #[inline(always)]
+            || {
+                for row in rows.chunks_exact_mut(stride) {
+                    row[0] = tag_of(row[0].into(), &row[1..]);
+                }
+            },
+        );
+        first_run.clear();
+        first_run.extend_from_slice(rows);
+        encode(self.precision, values, &mut rows[1..], stride, ahead());
+        expect_intact(first_run == rows);
     }
 
     /// Encodes the rows of consecutive tokens.
@@ -82,60 +110,143 @@ impl RowFormat {
         rows
     }
 
-    /// Reads the row that should be that of `token`.
-    pub fn decode(self, token: u32, row: &[u8], values_d: &mut [f32]) -> Result<(), WrongRow> {
-        dispatch!(Path::chosen(), Self::read(self, token, row, None, values_d))
+    /// Fills `values_rd`, [`twice`](crate::twice()). `row_at` gives each row with the token that it should belong to.
+    pub fn decode<'a>(
+        self,
+        row_at: impl Fn(usize) -> (u32, &'a [u8]),
+        values_rd: &mut [f32],
+    ) -> Result<(), WrongRow> {
+        let (mut values, mut band) = (ViewMut::new(values_rd, self.hidden), Band::default());
+        let (height, mut ahead) = (values.height(), self.ahead());
+        tiles(height, self.band_rows()).try_for_each(|rows| {
+            fetch_after(&rows, height, |at| row_at(at).1);
+            overwrite_twice(|| {
+                band.clear();
+                rows.clone().for_each(|at| band.push(at, row_at(at), 1.0));
+                self.decode_band(&band, values.rows_mut(rows.clone()), ahead())
+            });
+            band.check_tags()
+        })
+    }
+
+    fn decode_band(self, band: &Band, values: ViewMut, ahead: usize) -> bool {
+        self.precision.decode_each(|row| band.terms[row].0, values, ahead)
     }
 
     /// Decodes rows end to end, whichever tokens they belong to.
     pub fn decode_all(self, rows: &[u8]) -> Vec<f32> {
         let mut values_rd = vec![0.0; rows.len() / self.bytes() * self.hidden];
-        let by_row = rows.chunks_exact(self.bytes()).zip(values_rd.chunks_exact_mut(self.hidden));
-        by_row.for_each(|(row, values_d)| self.precision.decode(&row[1..], values_d));
+        let values = ViewMut::new(&mut values_rd, self.hidden);
+        self.precision.decode(rows.get(1..).unwrap_or_default(), self.bytes(), values);
         values_rd
     }
 
-    /// Adds `factor` times a row to `sums_d`.
-    pub fn add_scaled(self, token: u32, row: &[u8], factor: f32, sums_d: &mut [f32]) -> Result<(), WrongRow> {
-        dispatch!(Path::chosen(), Self::read(self, token, row, Some(factor), sums_d))
+    /// Writes for consecutive tokens the sum of their rows times their factors, in order and [`twice`](crate::twice()). Each has
+    /// equally many *terms*, of which `term_at` gives those that exist. `ends_tk` gets the `f32` that ends each one's row.
+    pub fn add_up<'a>(
+        self,
+        first_token: u32,
+        term_at: impl Fn(usize) -> Option<(&'a [u8], f32)>,
+        sums_td: &mut [f32],
+        ends_tk: &mut [f32],
+    ) -> Result<(), WrongRow> {
+        let (mut sums, mut band, mut bounds) =
+            (ViewMut::new(sums_td, self.hidden), Band::default(), Vec::new());
+        let (per_token, mut ahead) = (ends_tk.len() / sums.height().max(1), self.ahead());
+        tiles(sums.height(), self.band_rows()).try_for_each(|tokens| {
+            let terms = tokens.start * per_token..tokens.end * per_token;
+            fetch_after(&terms, ends_tk.len(), |at| term_at(at).map_or(&[], |it| it.0));
+            overwrite_twice(|| {
+                let mut has_changed = false;
+                band.clear();
+                bounds.clear();
+                for token in tokens.clone() {
+                    let first = band.terms.len();
+                    for at in token * per_token..(token + 1) * per_token {
+                        let Some((row, factor)) = term_at(at) else { continue };
+                        band.push(at, (first_token + token as u32, row), factor);
+                        let end = row.last_chunk().copied().map_or(0.0, f32::from_le_bytes);
+                        has_changed |= std::mem::replace(&mut ends_tk[at], end).to_bits() != end.to_bits();
+                    }
+                    bounds.push(first..band.terms.len());
+                }
+                has_changed | self.add_up_band(&band, &bounds, sums.rows_mut(tokens.clone()), ahead())
+            });
+            band.check_tags()
+        })
     }
 
-    #[inline(always)]
-    fn read<V: Vector>(
-        self,
-        token: u32,
-        row: &[u8],
-        factor: Option<f32>,
-        values_d: &mut [f32],
-    ) -> Result<(), WrongRow> {
-        if row[0] != tag_of(token, &row[1..]) {
-            return Err(WrongRow);
-        }
-        match factor {
-            Some(factor) => self.precision.add_scaled::<V>(&row[1..self.bytes()], factor, values_d),
-            None => self.precision.decode_with::<V>(&row[1..self.bytes()], values_d),
-        }
-        Ok(())
+    fn add_up_band(self, band: &Band, bounds: &[Range<usize>], sums: ViewMut, ahead: usize) -> bool {
+        self.precision.add_up(|row| &band.terms[bounds[row].clone()], sums, ahead)
+    }
+}
+
+#[inline]
+fn fetch_after<'a>(rows: &Range<usize>, count: usize, row_at: impl Fn(usize) -> &'a [u8]) {
+    let ahead = ROWS_AHEAD.max(rows.len());
+    let first = if rows.start == 0 { 0 } else { rows.start + ahead };
+    (first..count.min(rows.end + ahead)).for_each(|at| prefetch(row_at(at)));
+}
+
+/// The rows that one run reads. Each run looks them up for itself.
+#[derive(Default)]
+struct Band<'a> {
+    /// Without their tags.
+    terms: Vec<Term<'a>>,
+    /// Each one's number, and its tag without its token.
+    tags: Vec<(u32, u8)>,
+}
+
+impl<'a> Band<'a> {
+    #[inline]
+    fn clear(&mut self) {
+        self.terms.clear();
+        self.tags.clear();
+    }
+
+    #[inline]
+    fn push(&mut self, number: usize, (token, row): (u32, &'a [u8]), factor: f32) {
+        self.terms.push((&row[1..], factor));
+        self.tags.push((number as u32, row[0] ^ token as u8));
+    }
+
+    /// It comes after both runs, and so covers a bit that has flipped at any time before their end.
+    fn check_tags(&self) -> Result<(), WrongRow> {
+        Path::chosen().run(
+            #[inline(always)]
+            || {
+                for (&(row, _), &(number, tag)) in self.terms.iter().zip(&self.tags) {
+                    if tag != tag_of(0, row) {
+                        return Err(WrongRow(number as usize));
+                    }
+                }
+                Ok(())
+            },
+        )
     }
 }
 
 #[inline(always)]
 fn tag_of(token: u32, values: &[u8]) -> u8 {
-    let (lines, mut rest) = values.as_chunks::<64>();
-    let (mut words, mut word) = ([0u64; 8], u64::from(token as u8));
+    let (lines, rest) = values.as_chunks::<32>();
+    let (mut words, mut word) = ([0u64; 4], u64::from(token as u8));
     for line in lines {
-        let line: [u64; 8] = bytemuck::pod_read_unaligned(line);
-        for at in 0..8 {
+        let line: [u64; 4] = bytemuck::pod_read_unaligned(line);
+        for at in 0..4 {
             words[at] ^= line[at];
         }
+        // Keeps the compiler from vectorising across lines instead, which suits only long rows.
+        std::hint::black_box(());
     }
-    word ^= words[0] ^ words[1] ^ words[2] ^ words[3] ^ words[4] ^ words[5] ^ words[6] ^ words[7];
-    while let Some((part, later)) = rest.split_first_chunk() {
-        (word, rest) = (word ^ u64::from_le_bytes(*part), later);
+    let (whole, rest) = rest.as_chunks();
+    for at in 0..whole.len().min(3) {
+        word ^= u64::from_le_bytes(whole[at]);
     }
-    for at in 0..7 {
-        word ^= u64::from(rest.get(at).copied().unwrap_or(0));
+    match values.last_chunk() {
+        Some(&last) => word ^= u64::from_le_bytes(last) >> 8 >> (8 * (7 - rest.len())),
+        None => rest.iter().for_each(|&byte| word ^= u64::from(byte)),
     }
+    word ^= words[0] ^ words[1] ^ words[2] ^ words[3];
     word ^= word >> 32;
     word ^= word >> 16;
     (word ^ word >> 8) as u8

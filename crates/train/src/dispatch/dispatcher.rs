@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use trimtab_balance::{AssignmentSum, DropReason, DropRecord, LogRecord};
-use trimtab_numerics::wire::{RowFormat, SHARED_ROWS, pack};
-use trimtab_numerics::{MACS_PER_VALUE, ViewMut, prefetch, share, write_twice};
+use trimtab_numerics::wire::{RowFormat, SHARED_ROWS, WrongRow, pack};
+use trimtab_numerics::{MACS_PER_VALUE, share};
 
 use super::permutation::{Destination, Permutation, Slot};
 use super::{GATE_BYTES, Header};
@@ -20,8 +20,6 @@ use crate::routing::DispatchPlan;
 use crate::sampling::Sampling;
 use crate::sampling::calculation::{Calculation, Kind, checksum_of_values};
 
-/// Rows lie scattered over buffers far larger than the cache, so they are fetched this many assignments ahead.
-const ROWS_AHEAD: usize = 16;
 /// Sorting rows into their messages takes as long as so many multiply-adds.
 const PERMUTING_MACS_PER_BYTE: usize = 40;
 
@@ -288,21 +286,10 @@ impl Returned {
         let first_token = chunk.tokens.start;
         let add_run = |run: usize, sums_td: &mut [f32], ends_tk: &mut [f32]| {
             let first = run * SHARED_ROWS;
-            for (offset, sums_d) in (first..).zip(sums_td.chunks_exact_mut(format.hidden)) {
-                sums_d.fill(0.0);
-                for (assignment, slot) in slots.iter().enumerate().skip(offset * top_k).take(*top_k) {
-                    prefetch(slots.get(assignment + ROWS_AHEAD).and_then(row_at).unwrap_or_default());
-                    if let Some(row) = row_at(slot) {
-                        let from = || ranks[plan.runs[slot.run as usize].ep_rank as usize] as usize;
-                        let added =
-                            format.add_scaled(first_token + offset as u32, row, factor(assignment), sums_d);
-                        added.map_err(|_| from())?;
-                        ends_tk[assignment - first * top_k] =
-                            row.last_chunk().copied().map_or(0.0, f32::from_le_bytes);
-                    }
-                }
-            }
-            Ok(())
+            let term = |at: usize| Some((row_at(&slots[first * top_k + at])?, factor(first * top_k + at)));
+            format.add_up(first_token + first as u32, term, sums_td, ends_tk).map_err(|WrongRow(at)| {
+                ranks[plan.runs[slots[first * top_k + at].run as usize].ep_rank as usize] as usize
+            })
         };
         let sample = |first: usize, tokens: usize| {
             let term = |at: usize| Some((Bytes::copy_from_slice(row_at(&slots[at])?), factor(at)));
@@ -316,10 +303,7 @@ impl Returned {
         let runs =
             sums_td.chunks_mut(SHARED_ROWS * format.hidden).zip(ends_tk.chunks_mut(SHARED_ROWS * top_k));
         share(macs, runs.enumerate().zip(&mut outcomes), |((run, (sums_td, ends_tk)), outcome)| {
-            let added =
-                write_twice([&mut *sums_td, ends_tk].map(ViewMut::one_row), |[mut sums, mut ends]| {
-                    add_run(run, sums.row_mut(0), ends.row_mut(0))
-                });
+            let added = add_run(run, sums_td, ends_tk);
             self.sampling.tamper_with(Kind::RowSums, sums_td);
             if added.is_ok() && self.sampling.picks_calculation(Kind::RowSums) {
                 let sample = sample(run * SHARED_ROWS, sums_td.len() / format.hidden);

@@ -16,8 +16,8 @@ use trimtab_balance::AssignmentSum;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::placement::Bucket;
 use trimtab_model::{Directions, Engine, ExpertUnits, Weights};
-use trimtab_numerics::wire::{RowFormat, unpack};
-use trimtab_numerics::{Random, ViewMut, prefetch, share, with_room, write_twice};
+use trimtab_numerics::wire::{RowFormat, WrongRow, unpack};
+use trimtab_numerics::{Matrix, Random, share, with_room};
 
 use super::{GATE_BYTES, Header};
 use crate::TrainError;
@@ -29,8 +29,6 @@ use crate::replicas::LoadedExpert;
 use crate::routing::Shadow;
 use crate::sampling::{ExpertChunk, Sampling};
 use crate::spare::{Kept, Spare};
-
-const ROWS_AHEAD: usize = 16;
 
 /// It lives from a layer's forward pass to its backward pass.
 pub(crate) struct Experts {
@@ -318,7 +316,7 @@ impl Segment {
 
 /// One call's inputs, and its outputs or gradients.
 #[derive(Default)]
-struct Buffers([Vec<f32>; 2]);
+struct Buffers([Matrix; 2]);
 
 impl Work {
     fn forward(&self, segment: &Segment) -> Result<(Bytes, AssignmentSum), TaskError> {
@@ -328,9 +326,9 @@ impl Work {
         }
         let inputs = |holder: usize| &self.inbound[holder].inputs;
         let call = |chunk: ExpertChunk, rows: &[Row], replies: &mut [u8], buffers: &mut Buffers| {
-            let Buffers([inputs_rd, outputs_rd]) = buffers;
+            let [inputs_rd, outputs_rd] =
+                buffers.0.each_mut().map(|it| it.flat(rows.len() * self.format.hidden));
             self.decode(rows, inputs, inputs_rd)?;
-            outputs_rd.resize(inputs_rd.len(), 0.0);
             chunk.forward(inputs_rd, outputs_rd, || self.gather(rows, inputs))?;
             self.encode(rows, outputs_rd, replies);
             Ok(())
@@ -353,7 +351,8 @@ impl Work {
         // A lender waits for its gradient.
         let backlog = segment.lender.is_none().then_some(backlog);
         let call = |chunk: ExpertChunk, rows: &[Row], replies: &mut [u8], buffers: &mut Buffers| {
-            let Buffers([inputs_rd, d_rows_rd]) = buffers;
+            let [inputs_rd, d_rows_rd] =
+                buffers.0.each_mut().map(|it| it.flat(rows.len() * self.format.hidden));
             self.decode(rows, inputs, inputs_rd)?;
             self.decode(rows, d_outputs, d_rows_rd)?;
             let mut gates_r = Vec::from_iter(rows.iter().map(gate));
@@ -460,25 +459,13 @@ impl Work {
         &self,
         rows: &[Row],
         message: impl Fn(usize) -> &'a Bytes,
-        values_rd: &mut Vec<f32>,
+        values_rd: &mut [f32],
     ) -> Result<(), TaskError> {
         let row_bytes = self.format.bytes();
         let bytes = |row: &Row| &message(row.holder as usize)[row.index as usize * row_bytes..][..row_bytes];
-        values_rd.resize(rows.len() * self.format.hidden, 0.0);
-        let (hidden, count) = (self.format.hidden, self.format.rows_in_a_band());
-        let decoded =
-            values_rd.chunks_mut(count * hidden).zip((0..).step_by(count)).try_for_each(|(band, first)| {
-                write_twice([ViewMut::new(band, hidden)], |[mut band]| {
-                    (first..first + band.height()).try_for_each(|at| {
-                        prefetch(rows.get(at + ROWS_AHEAD).map_or(&[], bytes));
-                        let row = &rows[at];
-                        self.format
-                            .decode(row.token, bytes(row), band.row_mut(at - first))
-                            .map_err(|_| row.holder)
-                    })
-                })
-            });
-        decoded.map_err(|holder| TaskError::Garbled { from: self.inbound[holder as usize].rank })
+        let decoded = self.format.decode(|at| (rows[at].token, bytes(&rows[at])), values_rd);
+        decoded
+            .map_err(|WrongRow(at)| TaskError::Garbled { from: self.inbound[rows[at].holder as usize].rank })
     }
 
     fn encode(&self, rows: &[Row], values_rd: &[f32], replies: &mut [u8]) {

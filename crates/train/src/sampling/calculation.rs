@@ -94,9 +94,8 @@ impl Calculation {
                 for ((token, rows), sums_d) in
                     (first_token..).zip(rows).zip(sums_td.chunks_mut(format.hidden))
                 {
-                    for (row, factor) in rows {
-                        format.add_scaled(token, &row, factor, sums_d).ok()?;
-                    }
+                    let term = |at: usize| Some((&rows[at].0[..], rows[at].1));
+                    format.add_up(token, term, sums_d, &mut vec![0.0; rows.len()]).ok()?;
                 }
                 checksum_of_values(&sums_td)
             }
