@@ -34,8 +34,8 @@ use router::RouterBackward;
 use token_sums::{LEAD_TILES, VectorSum};
 use trimtab_model::{MoeGradient, PassOptions, UnitGradient};
 use trimtab_numerics::{
-    Checksum, MACS_PER_VALUE, Matrix, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, for_lanes,
-    share, share_in_turns, update_rows_twice, with_chunk_room, with_room,
+    Checksum, MACS_PER_VALUE, Matrix, Overwriter, Rewritten, SavedMatrix, Vector, View, ViewMut, dispatch,
+    for_lanes, rewrite_twice, share, share_in_turns, with_chunk_room, with_room,
 };
 
 use crate::model::Model;
@@ -411,7 +411,7 @@ impl Model {
     /// The same for one tile.
     fn round_tile(&self, values_td: &mut [f32]) {
         if self.shortcuts.rounds_activations {
-            update_rows_twice([ViewMut::new(values_td, self.config.hidden)], |_, [rows]| {
+            rewrite_twice([ViewMut::new(values_td, self.config.hidden)], |_, [rows]| {
                 dispatch!(self.path(), round_rows(rows))
             });
         }
@@ -419,7 +419,7 @@ impl Model {
 
     /// `sums += factor * rows`, fused.
     fn add_scaled(&self, sums: ViewMut, factor: f32, rows: View) {
-        update_rows_twice([sums], |at, [sums]| {
+        rewrite_twice([sums], |at, [sums]| {
             dispatch!(self.path(), add_scaled_rows(sums, factor, rows.rows(at)))
         });
     }
@@ -432,18 +432,27 @@ impl Model {
 }
 
 #[inline(always)]
-fn add_scaled_rows<V: Vector>(mut sums: ViewMut, factor: f32, rows: View) {
+fn add_scaled_rows<V: Vector>(mut sums: Rewritten, factor: f32, rows: View) -> bool {
+    let (width, mut writer) = (sums.width(), Overwriter::<V>::new());
     for row in 0..sums.height() {
-        add_scaled::<V>(sums.row_mut(row), factor, rows.row(row));
+        let (mut sums, row) = (sums.row(row), &rows.row(row)[..width]);
+        for_lanes!(width, |at| sums.write(
+            V::read(row, at).mul_add(V::splat(factor), V::read(sums.old(), at)),
+            at,
+            &mut writer
+        ));
     }
+    writer.has_changed()
 }
 
 #[inline(always)]
-fn round_rows<V: Vector>(mut rows: ViewMut) {
+fn round_rows<V: Vector>(mut rows: Rewritten) -> bool {
+    let mut writer = Overwriter::<V>::new();
     for row in 0..rows.height() {
-        let row = rows.row_mut(row);
-        for_lanes!(row.len(), |at| V::read(row, at).round_factor().write(row, at));
+        let mut row = rows.row(row);
+        for_lanes!(row.old().len(), |at| row.write(V::read(row.old(), at).round_factor(), at, &mut writer));
     }
+    writer.has_changed()
 }
 
 /// What the shared experts have kept of a token chunk, if anything.

@@ -4,7 +4,9 @@
 use std::ops::Range;
 
 use trimtab_model::{ModelConfig, RopeScaling};
-use trimtab_numerics::{Vector, ViewMut, dispatch, for_lanes, math, update_rows_twice};
+use trimtab_numerics::{
+    Overwriter, Rewritten, Vector, View, ViewMut, dispatch, for_lanes, math, rewrite_twice,
+};
 
 use crate::model::Model;
 
@@ -48,50 +50,61 @@ impl Model {
     /// Turns every head of `rows`, which start at position `first`. A `direction` of -1 turns them back, which
     /// is the backward pass.
     pub(super) fn turn(&self, first: usize, rows: ViewMut, direction: f32) {
-        update_rows_twice([rows], |at, [rows]| {
+        rewrite_twice([rows], |at, [rows]| {
             dispatch!(self.path(), turn(&self.rope, first + at.start, rows, direction))
         });
     }
 }
 
 #[inline(always)]
-fn turn<V: Vector>(rope: &Rope, first: usize, rows: ViewMut, direction: f32) {
-    if rope.interleaved {
-        turn_neighbours::<V>(rope, first, rows, direction);
-    } else {
-        turn_halves::<V>(rope, first, rows, direction);
-    }
-}
-
-#[inline(always)]
-fn turn_neighbours<V: Vector>(rope: &Rope, first: usize, mut rows: ViewMut, direction: f32) {
-    let width = rope.turned.len();
-    for row in 0..rows.height() {
-        let [cos, sin] = [&rope.cos, &rope.sin].map(|table| &table[(first + row) * width..][..width]);
-        for head in rows.row_mut(row).chunks_exact_mut(rope.head_dim) {
-            let head = &mut head[rope.turned.clone()];
-            for_lanes!(width, |at| {
-                let (values, sin) = (V::read(head, at), V::read(sin, at) * V::splat(direction));
-                (values * V::read(cos, at) + values.swap_neighbours() * sin).write(head, at);
-            });
+fn turn<V: Vector>(rope: &Rope, first: usize, mut rows: Rewritten, direction: f32) -> bool {
+    let (direction, mut writer) = (V::splat(direction), Overwriter::new());
+    let width = if rope.interleaved { rope.turned.len() } else { rope.turned.len() / 2 };
+    let (cos, sin) = (View::new(&rope.cos[..], width.max(1)), View::new(&rope.sin[..], width.max(1)));
+    for head in 0..if width > 0 { rows.width() / rope.head_dim } else { 0 } {
+        let (start, positions) = (head * rope.head_dim, first..first + rows.height());
+        let head = rows.columns(start + rope.turned.start..start + rope.turned.end);
+        let angles = [cos.rows(positions.clone()), sin.rows(positions)];
+        match rope.interleaved {
+            true => turn_neighbours(head, angles, direction, &mut writer),
+            false => turn_halves(head, angles, direction, &mut writer),
         }
     }
+    writer.has_changed()
 }
 
 #[inline(always)]
-fn turn_halves<V: Vector>(rope: &Rope, first: usize, mut rows: ViewMut, direction: f32) {
-    let pairs = rope.turned.len() / 2;
-    for row in 0..rows.height() {
-        let [cos, sin] = [&rope.cos, &rope.sin].map(|table| &table[(first + row) * pairs..][..pairs]);
+fn turn_neighbours<V: Vector>(
+    mut head: Rewritten,
+    [cos, sin]: [View; 2],
+    direction: V,
+    writer: &mut Overwriter<V>,
+) {
+    let width = head.width();
+    for row in 0..head.height() {
+        let (cos, sin, mut row) = (&cos.row(row)[..width], &sin.row(row)[..width], head.row(row));
+        for_lanes!(width, |at| {
+            let (values, sin) = (V::read(row.old(), at), V::read(sin, at) * direction);
+            row.write(values * V::read(cos, at) + values.swap_neighbours() * sin, at, writer);
+        });
+    }
+}
+
+#[inline(always)]
+fn turn_halves<V: Vector>(
+    mut head: Rewritten,
+    [cos, sin]: [View; 2],
+    direction: V,
+    writer: &mut Overwriter<V>,
+) {
+    let pairs = head.width() / 2;
+    for row in 0..head.height() {
+        let (cos, sin, mut row) = (&cos.row(row)[..pairs], &sin.row(row)[..pairs], head.row(row));
         for_lanes!(pairs, |at| {
-            let (cos, sin) = (V::read(cos, at), V::read(sin, at) * V::splat(direction));
-            for head in rows.row_mut(row).chunks_mut(rope.head_dim) {
-                let (low, rest) = head[rope.turned.start..].split_at_mut(pairs);
-                let high = &mut rest[..pairs];
-                let (a, b) = (V::read(low, at), V::read(high, at));
-                (a * cos - b * sin).write(low, at);
-                (b * cos + a * sin).write(high, at);
-            }
+            let (cos, sin) = (V::read(cos, at), V::read(sin, at) * direction);
+            let (a, b) = (V::read(&row.old()[..pairs], at), V::read(&row.old()[pairs..][..pairs], at));
+            row.part(0..pairs).write(a * cos - b * sin, at, writer);
+            row.part(pairs..2 * pairs).write(b * cos + a * sin, at, writer);
         });
     }
 }

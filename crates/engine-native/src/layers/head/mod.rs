@@ -17,8 +17,8 @@ use std::ops::Range;
 use parking_lot::Mutex;
 use trimtab_model::{BAND_LOGITS_MAX, Directions, IGNORED_TARGET, Layout, UnitGradient, preemption_point};
 use trimtab_numerics::{
-    Checksum, Left, Matrix, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch, for_lanes, math,
-    share, tiles, update_rows_twice, update_twice,
+    Checksum, Left, Matrix, Overwriter, Rewritten, Right, SPAN, SavedMatrix, Vector, View, ViewMut, dispatch,
+    for_lanes, math, overwrite_twice, share, tiles, update_twice,
 };
 
 use super::linear::{Place, Run, TILE_ROWS};
@@ -30,6 +30,8 @@ use crate::weights::HeadWeights;
 
 /// Part of the numerics: words that share a largest logit.
 const BLOCK_WORDS: usize = 2 * SPAN;
+/// So many rows of a block stay in the first-level cache, with their exponentials, from one run to the next.
+const CACHED_ROWS: usize = 8;
 /// A head of at most this many weights stays in the cache.
 const CACHED_WEIGHTS: usize = 1 << 18;
 
@@ -89,6 +91,8 @@ pub(crate) struct Scratch {
     d_norm_weight: Matrix,
     /// For one piece of a shared loop.
     tile: Matrix,
+    /// A few of its rows' exponentials, before they are rounded.
+    powers: Matrix,
 }
 
 /// A band of tokens after the forward pass.
@@ -284,14 +288,14 @@ impl Model {
                         for (row, column) in targets_among(&targets_t[rows.clone()], &words) {
                             target_logits_t.lock()[rows.start + row] = logits.row(row)[column];
                         }
-                        let (largest, totals) = (&mut largest[rows.clone()], &mut totals[rows.clone()]);
-                        update_rows_twice([logits.view_mut()], |rows, [logits]| {
-                            let (largest, totals) = (&mut largest[rows.clone()], &mut totals[rows]);
-                            dispatch!(self.path(), exponentiate(logits, largest, totals));
-                            [largest, totals].map(|it| Checksum::of_rows(View::one_row(it)))
-                        });
-                        if training {
-                            exponentials.write(self.path(), rows.start, logits.view());
+                        for few in tiles(rows.len(), CACHED_ROWS) {
+                            let (first, mut logits) = (rows.start + few.start, logits.rows_mut(few.clone()));
+                            let mut powers = scratch.head.powers.shaped(few.len(), words.len());
+                            overwrite_twice(|| {
+                                let results = [&mut largest[first..], &mut totals[first..]];
+                                dispatch!(self.path(), exponentiate(&mut logits, &mut powers, results))
+                                    | (training && exponentials.write_once(self.path(), first, powers.view()))
+                            });
                         }
                     }
                 });
@@ -306,15 +310,26 @@ fn targets_among(targets: &[u32], words: &Range<usize>) -> impl Iterator<Item = 
     columns.enumerate().filter(|(_, column)| *column < words.len())
 }
 
+/// Returns whether `largest` or `totals` have changed. The `powers` are compared once they have been rounded.
 #[inline(always)]
-fn exponentiate<V: Vector>(logits: ViewMut, largest: &mut [f32], totals: &mut [f32]) {
-    let words = logits.width();
+fn exponentiate<V: Vector>(
+    logits: &mut ViewMut,
+    powers: &mut ViewMut,
+    [largest, totals]: [&mut [f32]; 2],
+) -> bool {
+    let (words, logits, mut writer) = (logits.width(), logits.padded(), Overwriter::<V>::new());
     softmax::exponentiate_rows::<V>(
-        logits,
-        |_| words,
+        &mut Rewritten::beside(logits.view(), powers.padded()),
+        |_| 0..words,
         LOG2_E,
-        |row, results| (largest[row], totals[row]) = results,
+        &mut Overwriter::new(),
+        #[inline(always)]
+        |row, results, _| {
+            writer.set(results[0], &mut largest[row]);
+            writer.set(results[1], &mut totals[row]);
+        },
     );
+    writer.has_changed()
 }
 
 /// Finds each token's largest logit and its sum of exponentials relative to that, and turns each block's largest
