@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use trimtab_model::{EngineError, RunUpdate, SCALE_BLOCK};
 use trimtab_numerics::wire::LoggedGradient;
-use trimtab_numerics::{checksum_of_sums, power_of_two, tiles};
+use trimtab_numerics::{Path, checksum_of_sums, power_of_two, tiles};
 
 use super::owned::{DAMAGED, checksum_of};
 use crate::error::TaskError;
@@ -94,12 +94,19 @@ fn have_same_bits(a: &[f32], b: &[f32]) -> bool {
 pub(super) fn mean_gradient(gradient: &LoggedGradient, run: Range<usize>) -> Vec<f32> {
     let (mut values, exponents) = (vec![0.0; run.len()], &gradient.exponents[run.start / SCALE_BLOCK..]);
     let sums = gradient.sums.get(run).unwrap_or_default();
-    for ((values, sums), &exponent) in
-        values.chunks_mut(SCALE_BLOCK).zip(sums.chunks(SCALE_BLOCK)).zip(exponents)
-    {
-        let scale = (f64::from(power_of_two(exponent)) * gradient.factor) as f32;
-        values.iter_mut().zip(sums).for_each(|(value, &sum)| *value = sum as f32 * scale);
-    }
+    Path::chosen().run(
+        #[inline(always)]
+        || {
+            for ((values, sums), &exponent) in
+                values.chunks_mut(SCALE_BLOCK).zip(sums.chunks(SCALE_BLOCK)).zip(exponents)
+            {
+                let scale = (f64::from(power_of_two(exponent)) * gradient.factor) as f32;
+                for (value, &sum) in values.iter_mut().zip(sums) {
+                    *value = sum as f32 * scale;
+                }
+            }
+        },
+    );
     values
 }
 
