@@ -25,7 +25,7 @@ use crate::state::jobs::successor::STEPS_TO_HAND_OVER;
 use crate::state::jobs::suitability::has_a_new_domain;
 use crate::state::{JobEntry, Live, Order, State};
 
-/// For the step in progress. A hand-over gets its usual time on top of this.
+/// For the step in progress, unless steps are longer. A hand-over gets its usual time on top of this.
 const WAIT_MAX: Duration = Duration::from_secs(600);
 /// The same, if another job needs the hosts to recover from a fault within its 30 s.
 const WAIT_MAX_IF_NEEDED: Duration = Duration::from_secs(5);
@@ -310,7 +310,7 @@ impl State {
             Some(step) if live.wind_down.wants_a_successor || live.successor.is_some() => {
                 WAIT_MAX + STEPS_TO_HAND_OVER * step
             }
-            _ => WAIT_MAX,
+            step => WAIT_MAX.max(step.unwrap_or_default().mul_f64(1.5)),
         };
         due_since.is_none_or(|since| now < since + wait_max)
             && (is_bounded_by_a_notice || !entry.has_stalled_generation(now))
