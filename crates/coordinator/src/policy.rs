@@ -4,9 +4,68 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 use trimtab_job::placement::MemoryNeed;
+
+/// A user's share of the pool, and their caps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// Their weight. It is an integer because two copies of a revision must compare equal, however they were parsed.
+    pub weight_thousandths: u32,
+    /// The most hosts that all their jobs may have together.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_hosts: Option<usize>,
+    /// The most that their jobs' files may take on the stable hosts, with all copies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_disk_bytes: Option<u64>,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { weight_thousandths: 1000, max_hosts: None, max_disk_bytes: None }
+    }
+}
+
+impl Limits {
+    /// A user's share is in proportion to this.
+    pub fn weight(self) -> f64 {
+        f64::from(self.weight_thousandths) / 1000.0
+    }
+}
+
+/// New values for some of a user's [`Limits`].
+#[derive(Clone, Copy, Debug, Default)]
+#[expect(missing_docs, reason = "they are the fields of `Limits`")]
+pub struct LimitsChange {
+    pub weight_thousandths: Option<u32>,
+    pub max_hosts: Option<Option<usize>>,
+    pub max_disk_bytes: Option<Option<u64>>,
+}
+
+impl LimitsChange {
+    pub(crate) fn apply(self, old: Limits) -> Limits {
+        Limits {
+            weight_thousandths: self.weight_thousandths.unwrap_or(old.weight_thousandths),
+            max_hosts: self.max_hosts.unwrap_or(old.max_hosts),
+            max_disk_bytes: self.max_disk_bytes.unwrap_or(old.max_disk_bytes),
+        }
+    }
+}
+
+/// How much of the stable hosts' disks a job and its owner take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskUse {
+    /// The job's files.
+    pub job_bytes: u64,
+    /// Those of all its owner's jobs.
+    pub user_bytes: u64,
+    /// The free space and the size of all those disks, if the owner must leave some of that to others.
+    pub shared: Option<(u64, u64)>,
+    /// Whether spot hosts keep one copy.
+    pub has_spot_hosts: bool,
+}
 
 /// A job that wants hosts.
 #[derive(Clone, Debug)]
@@ -15,6 +74,12 @@ pub struct Claim {
     pub id: JobId,
     /// Its owner.
     pub user: String,
+    /// Those of its owner.
+    pub limits: Limits,
+    /// The hosts that it gets before any user's share.
+    pub reserved_hosts: usize,
+    /// The room that it has taken so far.
+    pub disk: DiskUse,
     /// Its size, priority, and the hosts that it wants and needs.
     pub job: Arc<Job>,
     /// Unix time in seconds.
@@ -67,6 +132,8 @@ pub struct Grant {
     pub memory: MemoryNeed,
     /// The size of all its chunks, if that is known.
     pub state_bytes: Option<u64>,
+    /// What its files are expected to take on all stable hosts together.
+    pub disk_bytes: u64,
     /// Why it has fewer than it wants.
     pub reason: Option<String>,
     /// Whether it must save its next step, whatever `save.every` says, because another job waits for that.

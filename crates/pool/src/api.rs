@@ -82,6 +82,9 @@ pub struct JobStatus {
     pub hosts_wanted: usize,
     /// The hosts that it has now.
     pub hosts: Vec<String>,
+    /// How many it gets before any user's share, if an administrator has reserved some.
+    #[serde(default)]
+    pub reserved_hosts: usize,
     /// It rises whenever the job is started, stopped or given other hosts. A new leader that adopts the job leaves it as it is.
     #[serde(default)]
     pub generation: u64,
@@ -531,6 +534,61 @@ pub struct User {
     pub user: String,
     /// What the user may do.
     pub role: Role,
+}
+
+/// A user, with what they may have of the pool and what they have now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct UserStatus {
+    /// The user's name.
+    pub user: String,
+    /// What the user may do.
+    pub role: Role,
+    /// Their share of the hosts is in proportion to this.
+    #[serde(default = "default_weight")]
+    pub weight: f64,
+    /// The most hosts that their jobs may have together.
+    pub max_hosts: Option<usize>,
+    /// The most that their jobs' files may take on the stable hosts.
+    pub max_disk_bytes: Option<u64>,
+    /// The hosts that their jobs have.
+    #[serde(default)]
+    pub hosts: usize,
+    /// What their jobs' files take on the stable hosts, with all copies.
+    #[serde(default)]
+    pub disk_bytes: u64,
+}
+
+fn default_weight() -> f64 {
+    trimtab_coordinator::Limits::default().weight()
+}
+
+/// New limits for a user. One that is left out stays as it is, and a cap of `null` is removed.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewLimits {
+    /// Their share of the hosts is in proportion to this. It begins at 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(minimum = 0.001, maximum = 1000)]
+    pub weight: Option<f64>,
+    /// The most hosts that their jobs may have together.
+    #[serde(deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub max_hosts: Option<Option<usize>>,
+    /// The most that their jobs' files may take on the stable hosts, with all copies.
+    #[serde(deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    pub max_disk_bytes: Option<Option<u64>>,
+}
+
+/// Tells `null` from a field that is left out.
+fn present<'de, T: Deserialize<'de>, D: serde::Deserializer<'de>>(field: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(field).map(Some)
+}
+
+/// The hosts that a job gets before any user's share.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Reservation {
+    /// 0 ends the reservation.
+    pub hosts: usize,
 }
 
 /// A user to add.

@@ -41,6 +41,7 @@ mod run;
 mod safe_defaults;
 mod save_every;
 mod security;
+mod sharing;
 mod spikes;
 mod spot;
 mod standstills;

@@ -136,7 +136,6 @@ fn a_job_that_is_submitted_again_and_again_does_not_keep_the_pool() {
 }
 
 #[test]
-#[should_panic(expected = "the other user has no room")]
 fn one_users_finished_jobs_leave_room_for_anothers_first() {
     let mut workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 1 --data-root data --no-restart");

@@ -16,6 +16,7 @@ pub(crate) mod reading;
 mod recompute;
 mod segment_cache;
 pub(crate) mod sequencer;
+pub(crate) mod sharing;
 mod steps;
 mod users;
 pub(crate) mod verify;

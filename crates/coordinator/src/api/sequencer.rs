@@ -59,6 +59,8 @@ pub(super) enum Subject {
     JobFile(JobId),
     Host(HostId),
     User(String),
+    Limits(String),
+    Reservation(JobId),
 }
 
 /// One attempt at an order.

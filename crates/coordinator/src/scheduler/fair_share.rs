@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
-use trimtab_job::placement::{MemoryNeed, footprint, memory_without_reserve};
+use trimtab_job::placement::{MemoryNeed, footprint, memory_without_reserve, stable_disk_bytes};
 
 use crate::policy::{Claim, Grant, Offer, Policy};
 use crate::scheduler::workers::Workers;
-use crate::scheduler::{self as schedule, History, Need, Room};
+use crate::scheduler::{self as schedule, History, Need, Room, disk_bounds};
 
 /// A user's queued jobs are sized in batches with at most this many layers, so that their running and new jobs need not wait
 /// for the whole queue. The others keep their last size, or wait, until a later decision.
@@ -45,6 +45,8 @@ struct Size {
     min_hosts: usize,
     need: Need,
     state_bytes: Option<u64>,
+    /// What its files take on all stable hosts, without and with spot hosts beside them.
+    stable_bytes: [u64; 2],
     /// That of the memories which it was worked out for. `None` for a stand-in.
     memories_version: Option<u64>,
 }
@@ -68,8 +70,16 @@ impl Size {
     /// Lets a running job keep its hosts until its size is known. Fewer of them may lack the memory.
     fn stand_in(claim: &Claim) -> Self {
         let (job, hosts) = (claim.job.clone(), claim.hosts_had.max(claim.job.min_hosts()));
-        let need = Need::default();
-        Self { job, hosts_wanted: hosts, min_hosts: hosts, need, state_bytes: None, memories_version: None }
+        let (need, state_bytes, stable_bytes) = Default::default();
+        Self {
+            job,
+            hosts_wanted: hosts,
+            min_hosts: hosts,
+            need,
+            state_bytes,
+            stable_bytes,
+            memories_version: None,
+        }
     }
 
     /// The job's size on the `trusted` hosts if they can hold it, and otherwise on `all`.
@@ -119,9 +129,19 @@ impl Size {
         let last_misfit = sizes[too_few..].iter().take(UNEVEN_SIZES_MAX).rposition(|hosts| !fits(hosts));
         let min_hosts =
             sizes.get(too_few + last_misfit.map_or(0, |place| place + 1)).copied().unwrap_or(most);
-        let need = Need { memory: memory(job, min_hosts), disk_bytes: footprint(job, most).disk_bytes };
+        let widest = footprint(job, most);
+        let need = Need { memory: memory(job, min_hosts), disk_bytes: widest.disk_bytes };
+        let stable_bytes = [widest.disk_used_bytes.saturating_mul(most as u64), stable_disk_bytes(job)];
         let state_bytes = Some(job.description().sum(|chunk| chunk.bytes()));
-        Self { job: job.clone(), hosts_wanted, min_hosts, need, state_bytes, memories_version: None }
+        Self {
+            job: job.clone(),
+            hosts_wanted,
+            min_hosts,
+            need,
+            state_bytes,
+            stable_bytes,
+            memories_version: None,
+        }
     }
 }
 
@@ -145,6 +165,22 @@ impl Policy for FairShare {
         let mut claims: Vec<&Claim> =
             claims.iter().filter(|claim| self.sizes.contains_key(&claim.id)).collect();
         claims.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
+        let sizes = &self.sizes;
+        let disk_bytes =
+            |claim: &Claim| sizes[&claim.id].stable_bytes[usize::from(claim.disk.has_spot_hosts)];
+        let answer = |claim: &Claim, hosts, reason: Option<schedule::Reason>, must_save| {
+            let reason = reason.map(|it| it.to_string()).or_else(|| too_small_for_its_hosts(&claim.job));
+            let Size { min_hosts, need: Need { memory, .. }, state_bytes, .. } = sizes[&claim.id];
+            let disk_bytes = disk_bytes(claim);
+            (claim.id.clone(), Grant { hosts, min_hosts, memory, state_bytes, disk_bytes, reason, must_save })
+        };
+        let mut answers = BTreeMap::new();
+        let holds = disk_bounds::hold_back(&Vec::from_iter(claims.iter().map(|&it| (it, disk_bytes(it)))));
+        for (claim, reason) in claims.iter().zip(holds).filter(|(_, reason)| reason.is_some()) {
+            answers.extend([answer(claim, Vec::new(), reason, false)]);
+        }
+        claims.retain(|claim| !answers.contains_key(&claim.id));
+
         let indices: BTreeMap<&HostId, usize> = offers.iter().map(|offer| &offer.id).zip(0..).collect();
         let mut indexed: Vec<_> =
             claims.iter().map(|claim| index(claim, &self.sizes[&claim.id], offers, &indices)).collect();
@@ -156,24 +192,11 @@ impl Policy for FairShare {
         }
 
         let grants = schedule::decide(&mut self.history, now, &indexed, &hosts);
-        let grants = claims.iter().zip(grants).map(|(claim, grant)| {
+        answers.extend(claims.iter().zip(grants).map(|(claim, grant)| {
             let hosts = grant.hosts.iter().map(|&host| offers[host].id.clone()).collect();
-            let reason =
-                grant.reason.map(|it| it.to_string()).or_else(|| too_small_for_its_hosts(&claim.job));
-            let Size { min_hosts, need, state_bytes, .. } = self.sizes[&claim.id];
-            (
-                claim.id.clone(),
-                Grant {
-                    hosts,
-                    min_hosts,
-                    memory: need.memory,
-                    state_bytes,
-                    reason,
-                    must_save: grant.must_save,
-                },
-            )
-        });
-        grants.collect()
+            answer(claim, hosts, grant.reason, grant.must_save)
+        }));
+        answers
     }
 
     fn snapshot(&self) -> serde_json::Value {
@@ -264,6 +287,10 @@ fn index(
     schedule::Claim {
         id: claim.id.to_string(),
         user: claim.user.clone(),
+        weight: claim.limits.weight(),
+        user_cap: claim.limits.max_hosts,
+        reserved: claim.reserved_hosts,
+        hosts_had: claim.hosts_had,
         priority: claim.job.spec.priority.into(),
         hosts_wanted: size.hosts_wanted,
         min_hosts: size.min_hosts,
@@ -292,17 +319,39 @@ fn host(offer: &Offer) -> schedule::Host {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use trimtab_job::JobSpec;
 
     use super::*;
 
-    fn job(tokens: usize, hosts: usize) -> Job {
+    pub fn job(tokens: usize, hosts: usize) -> Job {
         let folder = tempfile::tempdir().unwrap();
         let data =
             trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
         let file = format!("steps = 1\ntokens_per_step = {tokens}\nhosts = {hosts}\ndata.path = \"data\"");
         Job::bind(JobSpec::parse(&file, &[]).unwrap(), &data).unwrap()
+    }
+
+    pub fn claim(id: String, job: &Job, held: Vec<HostId>) -> Claim {
+        let (id, job) = (id.parse().unwrap(), Arc::new(job.clone()));
+        Claim {
+            id,
+            user: "ada".into(),
+            limits: Default::default(),
+            reserved_hosts: 0,
+            disk: Default::default(),
+            job,
+            submitted_at: 0.0,
+            saved_step: 0,
+            has_state: false,
+            setbacks: 0,
+            is_stalled: false,
+            has_full_disks: false,
+            hosts_had: held.len(),
+            hosts_known: 2,
+            held,
+            avoid: Vec::new(),
+        }
     }
 
     #[test]
@@ -350,24 +399,6 @@ mod tests {
             threads: 1,
             free_bytes: None,
             backoff: None,
-        };
-        let claim = |id: String, job: &Job, held: Vec<HostId>| {
-            let (id, job) = (id.parse().unwrap(), Arc::new(job.clone()));
-            Claim {
-                id,
-                user: "ada".into(),
-                job,
-                submitted_at: 0.0,
-                saved_step: 0,
-                has_state: false,
-                setbacks: 0,
-                is_stalled: false,
-                has_full_disks: false,
-                hosts_had: held.len(),
-                hosts_known: 2,
-                held,
-                avoid: Vec::new(),
-            }
         };
         let offers = ["a", "b"].map(offer);
         let mut claims =

@@ -8,11 +8,15 @@ use serde::{Deserialize, Serialize};
 use super::shares::Shares;
 use super::{Claim, Grant};
 
-/// Usage decays with this half-life, which bounds how long a heavy user can be kept waiting.
-const HALF_LIFE: Duration = Duration::from_secs(600);
-/// A user with running jobs keeps their place until their usage exceeds a rival's by a quarter plus
+/// Usage decays with this half-life.
+const HALF_LIFE: Duration = Duration::from_secs(48 * 3600);
+/// That of a user who waits while most of the pool is idle. A small job could otherwise keep a large one out for days.
+const HALF_LIFE_BESIDE_IDLE_HOSTS: Duration = Duration::from_secs(600);
+/// A user with running jobs keeps their place until their usage exceeds a rival's by this part of it, plus
 /// [`GRACE`]. Turns therefore get longer as usage accumulates, while a new user gets hosts at once.
-const INCUMBENT_DISCOUNT: f64 = 0.8;
+const INCUMBENT_DISCOUNT: f64 = 0.1;
+/// The discount is worth at most so long on the user's hosts, which is half of a turn.
+const DISCOUNT_MAX: Duration = Duration::from_secs(1200);
 const GRACE: Duration = Duration::from_secs(5);
 /// A job keeps its hosts for this multiple of the time that it took to save its first step on them. This
 /// bounds the share of its time lost to resizing, whether its steps take milliseconds or minutes.
@@ -36,6 +40,8 @@ pub(super) struct Account {
     used_host_seconds: f64,
     /// The usage charged for each second, in hosts. It is 0 while the user's first job waits.
     charge_hosts: f64,
+    #[serde(default)]
+    waits_beside_idle_hosts: bool,
 }
 
 /// A job's time on one set of hosts.
@@ -55,8 +61,10 @@ impl History {
     pub(super) fn observe(&mut self, now: Duration, claims: &[Claim]) {
         let seconds = now.saturating_sub(self.now).as_secs_f64();
         self.now = now;
-        let decay = 0.5_f64.powf(seconds / HALF_LIFE.as_secs_f64());
         self.accounts.retain(|_, account| {
+            let half_life =
+                if account.waits_beside_idle_hosts { HALF_LIFE_BESIDE_IDLE_HOSTS } else { HALF_LIFE };
+            let decay = 0.5_f64.powf(seconds / half_life.as_secs_f64());
             account.used_host_seconds = account.used_host_seconds * decay + account.charge_hosts * seconds;
             account.charge_hosts > 0.0 || account.used_host_seconds > 0.01
         });
@@ -71,15 +79,13 @@ impl History {
         }
     }
 
-    /// The user's position in the fair-share order. Lower goes first.
+    /// Over the user's weight, this is their position in the fair-share order. Lower goes first.
     pub(super) fn standing(&self, user: &str) -> f64 {
-        let Account { used_host_seconds, charge_hosts } =
+        let Account { used_host_seconds, charge_hosts, .. } =
             self.accounts.get(user).copied().unwrap_or_default();
-        if charge_hosts > 0.0 {
-            used_host_seconds * INCUMBENT_DISCOUNT - charge_hosts * GRACE.as_secs_f64()
-        } else {
-            used_host_seconds
-        }
+        let discount =
+            (used_host_seconds * INCUMBENT_DISCOUNT).min(charge_hosts * DISCOUNT_MAX.as_secs_f64());
+        used_host_seconds - discount - charge_hosts * GRACE.as_secs_f64()
     }
 
     /// Whether changing the job's hosts now wastes little, because it has settled or has just lost a host
@@ -131,15 +137,36 @@ impl History {
             }
         }
 
-        self.accounts.values_mut().for_each(|account| account.charge_hosts = 0.0);
-        // A user with a running job is charged at least an even share. Otherwise a user with one small job
-        // would never fall behind, and a job that needs the whole pool would wait for ever. Backfill is free
-        // while a user's first job waits, or their own small jobs would starve it.
-        let even_share = pool_size as f64 / shares.queues.len().max(1) as f64;
-        for queue in shares.queues.iter().filter(|queue| !grants[queue[0]].hosts.is_empty()) {
-            let hosts: usize = queue.iter().map(|&job| grants[job].hosts.len()).sum();
-            let account = self.accounts.entry(claims[queue[0]].user.clone()).or_default();
-            account.charge_hosts = even_share.max(hosts as f64);
+        self.charge(claims, shares, grants, pool_size);
+    }
+
+    /// Sets each user's rate. Reserved hosts are free, and so is backfill while a user's first job waits, or their own small jobs
+    /// would starve it.
+    fn charge(&mut self, claims: &[Claim], shares: &Shares, grants: &[Grant], pool_size: usize) {
+        for account in self.accounts.values_mut() {
+            (account.charge_hosts, account.waits_beside_idle_hosts) = (0.0, false);
+        }
+        let queues = || shares.queues.iter().filter(|queue| !shares.is_shut_out[queue[0]]);
+        let waits = |queue: &[usize]| grants[queue[0]].hosts.is_empty();
+        let shared_hosts = pool_size.saturating_sub(shares.reserved.iter().sum());
+        let weights: f64 = queues().map(|queue| claims[queue[0]].weight).sum();
+        // While somebody waits, a user is charged at least their share. Otherwise a user with one small job would never fall
+        // behind, and a job that needs the whole pool would wait for ever.
+        let floor_per_weight = if queues().any(|it| waits(it)) { shared_hosts as f64 / weights } else { 0.0 };
+        let in_use: usize =
+            grants.iter().zip(&shares.deserved).map(|(it, &due)| it.hosts.len().max(due)).sum();
+        for queue in queues() {
+            let Claim { user, weight, .. } = &claims[queue[0]];
+            let unreserved = |&job: &usize| grants[job].hosts.len().saturating_sub(shares.reserved[job]);
+            let hosts: usize = queue.iter().map(unreserved).sum();
+            if waits(queue) {
+                self.accounts
+                    .entry(user.clone())
+                    .and_modify(|it| it.waits_beside_idle_hosts = 2 * in_use < pool_size);
+            } else if hosts > 0 {
+                let account = self.accounts.entry(user.clone()).or_default();
+                account.charge_hosts = (floor_per_weight * weight).max(hosts as f64);
+            }
         }
     }
 }

@@ -8,9 +8,11 @@
 //! - A host in backoff suits only a job that would be below its `min_hosts` without it, whatever other jobs need.
 //! - A job has no hosts, or between `min_hosts` and `hosts_wanted`. One with fewer than it wants has a reason.
 //! - A job loses a host only to another job, and only once it has settled since its last change, or if it can run on
-//!   and the other would stop for a lost host.
+//!   and the other would stop for a lost host. Only its user's cap can take one that no job is ready for.
+//! - A user's jobs never have more hosts than the user's cap, counting those that they are still giving up.
 //! - History only tunes fairness. A new leader takes up the users' recent use, and nothing but fairness suffers if that is lost.
 
+mod disk_bounds;
 pub(crate) mod fair_share;
 mod history;
 mod moves;
@@ -69,6 +71,14 @@ pub(crate) struct Claim {
     pub id: String,
     /// The user whose fair share it counts against.
     pub user: String,
+    /// That user's weight.
+    pub weight: f64,
+    /// The most hosts that all jobs of that user may have.
+    pub user_cap: Option<usize>,
+    /// The hosts that it gets before any user's share.
+    pub reserved: usize,
+    /// How many hosts it is running on, with those that it has only until its next saved step.
+    pub hosts_had: usize,
     /// Orders the jobs of one user; higher goes first.
     pub priority: i64,
     /// The most hosts that it can use.

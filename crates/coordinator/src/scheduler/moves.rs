@@ -13,6 +13,7 @@ use super::{Claim, Grant, Host, Reason};
 pub(super) fn toward(shares: &Shares, claims: &[Claim], hosts: &[Host], history: &History) -> Vec<Grant> {
     let mut round = Round::new(shares, claims, hosts, history);
     let order = round.order.clone();
+    round.shed_beyond_caps();
     // Jobs are started before others grow, because growth can use any number of hosts.
     for &job in order.iter().filter(|&&job| shares.deserved[job] > 0) {
         if round.given[job].len() < claims[job].min_hosts {
@@ -38,11 +39,13 @@ struct Round<'a> {
     shares: &'a Shares,
     claims: &'a [Claim],
     hosts: &'a [Host],
-    /// Every user's first job, then every user's second, and so on.
+    /// The jobs with a reservation, then every user's first job, then every user's second, and so on.
     order: Vec<usize>,
     given: Vec<Vec<usize>>,
     may_change: Vec<bool>,
     idle: Vec<usize>,
+    /// For each user with a cap, the jobs that have or deserve hosts.
+    capped: BTreeMap<&'a str, BTreeSet<usize>>,
 }
 
 impl<'a> Round<'a> {
@@ -66,24 +69,59 @@ impl<'a> Round<'a> {
 
         let mut places: Vec<(usize, usize)> =
             shares.queues.iter().flat_map(|queue| queue.iter().copied().enumerate()).collect();
-        places.sort_by_key(|&(place, _)| place);
+        places.sort_by_key(|&(place, job)| if shares.reserved[job] > 0 { (0, job) } else { (1, place) });
         let order = places.into_iter().map(|(_, job)| job).collect();
-        Self { shares, claims, hosts, order, given, may_change, idle }
+        let mut capped = BTreeMap::<_, BTreeSet<_>>::new();
+        for (job, claim) in claims.iter().enumerate().filter(|(_, claim)| claim.user_cap.is_some()) {
+            let counts = claim.hosts_had + given[job].len() + shares.deserved[job] > 0;
+            capped.entry(claim.user.as_str()).or_default().extend(counts.then_some(job));
+        }
+        Self { shares, claims, hosts, order, given, may_change, idle, capped }
+    }
+
+    /// Takes from a user's jobs what keeps the others from their shares within the cap. Those start once the hosts are free.
+    fn shed_beyond_caps(&mut self) {
+        for jobs in self.capped.values() {
+            for &job in jobs.iter().rev() {
+                let (claim, deserved) = (&self.claims[job], &self.shares.deserved);
+                let cap = claim.user_cap.unwrap_or(usize::MAX);
+                let given: usize = jobs.iter().map(|&it| self.given[it].len()).sum();
+                let claimed: usize = jobs.iter().map(|&it| self.given[it].len().max(deserved[it])).sum();
+                let excess = if self.may_change[job] { claimed } else { given }.saturating_sub(cap);
+                let held = self.given[job].len();
+                let kept = held.saturating_sub(excess).max(deserved[job]);
+                if kept < held {
+                    self.idle.extend(self.given[job].drain(if kept < claim.min_hosts { 0 } else { kept }..));
+                }
+            }
+        }
+    }
+
+    /// How many more hosts its user's cap allows the job. `is_backfill` leaves room for what the user's other jobs deserve.
+    fn room_within_cap(&self, job: usize, is_backfill: bool) -> usize {
+        let Claim { user, user_cap: Some(cap), .. } = &self.claims[job] else { return usize::MAX };
+        let taken = |&other: &usize| {
+            let deserved = if is_backfill { self.shares.deserved[other] } else { 0 };
+            self.given[other].len().max(self.claims[other].hosts_had).max(deserved)
+        };
+        let others: usize = self.capped[user.as_str()].iter().filter(|&&other| other != job).map(taken).sum();
+        cap.saturating_sub(others + self.given[job].len())
     }
 
     fn start(&mut self, job: usize, has_lost_hosts: bool) {
         let held = self.given[job].len();
         let needed = self.claims[job].min_hosts - held;
-        let mut offer = self.offer(job, self.shares.deserved[job] - held);
+        let room = self.room_within_cap(job, false);
+        let mut offer = self.offer(job, (self.shares.deserved[job] - held).min(room));
         if offer.len() < needed && self.has_scarce_hosts(job) {
             self.add_scarce_hosts(job, needed, &mut offer);
         }
         if has_lost_hosts {
             self.add_unsettled_hosts(job, needed, &mut offer);
         }
-        if offer.len() >= needed {
+        if offer.len() >= needed && room >= needed {
             self.accept(job, &offer);
-        } else if self.shares.queues.iter().any(|queue| queue[0] == job) {
+        } else if self.shares.reserved[job] > 0 || self.shares.queues.iter().any(|queue| queue[0] == job) {
             // These hosts are reserved. A backfilled job would have to settle first, and this job might never
             // find enough hosts free at once.
             let reserved: BTreeSet<usize> = self.idle_for(job).take(needed).collect();
@@ -95,8 +133,9 @@ impl<'a> Round<'a> {
 
     fn grow(&mut self, job: usize) {
         let held = self.given[job].len();
-        let short = self.shares.deserved[job].saturating_sub(held);
-        if held < self.claims[job].min_hosts || short == 0 || !self.may_change[job] {
+        let short = self.shares.deserved[job].saturating_sub(held).min(self.room_within_cap(job, false));
+        let may_change = self.may_change[job] || held < self.shares.reserved[job];
+        if held < self.claims[job].min_hosts || short == 0 || !may_change {
             return;
         }
         self.accept(job, &self.offer(job, short));
@@ -109,7 +148,8 @@ impl<'a> Round<'a> {
         if self.idle.len() < needed {
             return;
         }
-        let room = self.shares.most(self.claims, job).saturating_sub(held);
+        let room =
+            self.shares.most(self.claims, job).saturating_sub(held).min(self.room_within_cap(job, true));
         let offer: Vec<_> = self.idle_for(job).take(room).map(|host| (host, None)).collect();
         // Doubling is worth its cost even before a job has settled, and cannot happen often.
         if offer.len() >= needed && (self.may_change[job] || offer.len() >= held) {
@@ -203,6 +243,9 @@ impl<'a> Round<'a> {
         }
         self.given[job].extend(offer.iter().map(|(host, _)| host));
         self.may_change[job] |= !offer.is_empty();
+        if let Some(jobs) = self.capped.get_mut(self.claims[job].user.as_str()) {
+            jobs.insert(job);
+        }
         for giver in offer.iter().filter_map(|(_, giver)| *giver) {
             if self.given[giver].len() < self.claims[giver].min_hosts {
                 self.idle.append(&mut self.given[giver]);

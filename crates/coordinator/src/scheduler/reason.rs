@@ -1,5 +1,9 @@
 //! The explanations that a job's owner is given for having fewer hosts than the job wants.
 
+use std::collections::BTreeMap;
+
+use bytesize::ByteSize;
+
 use super::Claim;
 use super::shares::Shares;
 
@@ -26,6 +30,26 @@ pub(crate) enum Reason {
     NoMoreHosts { hosts: usize, wanted: usize },
     #[display("on {hosts} of the {wanted} hosts that it wants: the others are shared with other jobs")]
     Sharing { hosts: usize, wanted: usize },
+    #[display("needs at least {needed} hosts, and {reserved} of the pool's are reserved for other jobs")]
+    BehindReservations { needed: usize, reserved: usize },
+    #[display(
+        "needs at least {needed} hosts, and this user's --max-hosts is {cap}; an administrator can raise it"
+    )]
+    AboveHostCap { needed: usize, cap: usize },
+    #[display(
+        "on {hosts} of the {wanted} hosts that it wants: this user's jobs have {all}, and their --max-hosts is {cap}"
+    )]
+    AtHostCap { hosts: usize, wanted: usize, all: usize, cap: usize },
+    #[display(
+        "this user's jobs would take {needed} of disk, and their --max-disk-gib allows {cap}; `trimtab delete` some that have \
+         ended, or ask an administrator for more"
+    )]
+    AboveDiskCap { needed: ByteSize, cap: ByteSize },
+    #[display(
+        "this user's jobs would take {needed} of disk, and one user gets three quarters of the room, which is {bound}; \
+         `trimtab delete` some that have ended, or ask an administrator to set --max-disk-gib"
+    )]
+    AboveDiskShare { needed: ByteSize, bound: ByteSize },
 }
 
 impl Reason {
@@ -42,15 +66,26 @@ impl Reason {
                 .enumerate()
                 .for_each(|(jobs_ahead, &job)| places[job] = Some((users_ahead, jobs_ahead)));
         }
+        let mut hosts_by_user = BTreeMap::<&str, usize>::new();
+        for (claim, hosts) in claims.iter().zip(given).filter(|(claim, _)| claim.user_cap.is_some()) {
+            *hosts_by_user.entry(&claim.user).or_default() += hosts.len();
+        }
+        let reserved = shares.reserved.iter().sum();
         let reason = |(job, claim): (usize, &Claim)| {
             let (hosts, wanted, needed) = (given[job].len(), claim.hosts_wanted, claim.min_hosts);
             let suitable = shares.suitable[job];
+            let (cap, all) = claim.user_cap.map_or((usize::MAX, 0), |cap| (cap, hosts_by_user[&*claim.user]));
             Some(match places[job] {
                 _ if hosts == wanted => return None,
+                _ if needed > cap => Self::AboveHostCap { needed, cap },
+                _ if all + needed.saturating_sub(hosts).max(1) > cap => {
+                    Self::AtHostCap { hosts, wanted, all, cap }
+                }
                 _ if hosts > 0 && hosts >= suitable => Self::NoMoreHosts { hosts, wanted },
                 _ if hosts > 0 => Self::Sharing { hosts, wanted },
                 None if usable < needed => Self::PoolTooSmall { needed, usable },
                 None => Self::TooFewSuitable { needed, suitable },
+                Some(_) if shares.is_shut_out[job] => Self::BehindReservations { needed, reserved },
                 Some(_) if shares.deserved[job] > 0 => Self::HostsOnTheirWay { needed },
                 Some((users, 0)) => Self::BehindUsers { needed, users },
                 Some((_, jobs)) => Self::BehindOwnJobs { jobs },

@@ -222,6 +222,9 @@ impl State {
     }
 
     pub(super) fn note_disk_use(&mut self, inventory: &Inventory, has_all_jobs: bool) {
+        if has_all_jobs {
+            self.count_stored_bytes(inventory);
+        }
         let mut has_new_holder = false;
         for listed in &inventory.hosts {
             if let Some(host) = self.hosts.get_mut(&listed.peer.id) {

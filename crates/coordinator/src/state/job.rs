@@ -16,6 +16,7 @@ use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord, Recovery};
 use crate::state::health::JobHealth;
 use crate::state::jobs::blame::Suspicion;
+use crate::state::jobs::disk_use::Stored;
 use crate::state::jobs::following::Trail;
 use crate::state::jobs::full_disks::FullDisks;
 use crate::state::jobs::output::HeldOutput;
@@ -98,6 +99,7 @@ pub(crate) struct Live {
     /// The hosts on which a task is trying to read its data, each with the reason if it is left out meanwhile.
     pub data_probes: BTreeMap<HostId, Option<String>>,
     pub full_disks: FullDisks,
+    pub stored: Stored,
     /// The evidence against its code.
     pub strikes: Strikes,
     /// When its code last failed.

@@ -13,7 +13,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_metastore::budget::{JOBS_BYTES_MAX, footprint_bytes};
 
 use crate::error::LeaderError;
-use crate::record::{DesiredState, JobRecord, Submission};
+use crate::record::{JobRecord, Submission};
 
 const USER_BYTES_MAX: usize = 128 << 20;
 /// A record with a short job file, the reason of a failure, its recoveries and a self-test takes less.
@@ -84,12 +84,9 @@ impl Quota {
 
     /// Notes the length of the job's record as it is stored. Once the job can never run again, it counts with that.
     pub fn measure(&mut self, id: &JobId, record: &JobRecord, stored_bytes: usize) {
-        let desired_state = &record.submission.desired_state;
-        let is_final =
-            record.is_done() || *desired_state == DesiredState::Cancel || desired_state.is_deleted();
         if let Some(charge) = self.kept.get_mut(id) {
             charge.record_bytes =
-                footprint_bytes(stored_bytes).max(if is_final { 0 } else { RECORD_BYTES_MAX });
+                footprint_bytes(stored_bytes).max(if record.is_final() { 0 } else { RECORD_BYTES_MAX });
         }
     }
 
@@ -110,6 +107,7 @@ impl Quota {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::record::DesiredState;
 
     fn charge(user: &str, mib: usize) -> Charge {
         Charge { user: user.into(), record_bytes: 0, files_bytes: mib << 20 }

@@ -20,9 +20,9 @@ use self::transport::{Call, Transport};
 use crate::api::{
     Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPECTED_HASH_HEADER, EXPORTED_STEP_HEADER,
     Estimate, ExportQuery, FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage,
-    LogsQuery, NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry, ROUNDED_BASE_HEADER,
-    ReroutedPage, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery, Submission, Ticket, User,
-    Verification, VerifyQuery, WAS_DELETED, by_id,
+    LogsQuery, NewLimits, NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry,
+    ROUNDED_BASE_HEADER, ReroutedPage, Reservation, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery,
+    Submission, Ticket, UserStatus, Verification, VerifyQuery, WAS_DELETED, by_id,
 };
 use crate::sweep::{Sweep, SweepRun, proposed_id_suffix};
 use crate::token::{Token, random_hex};
@@ -235,6 +235,11 @@ impl Client {
         self.ask(Method::POST, &["jobs", job, "cancel"], QUICK).await
     }
 
+    /// Gives a job so many hosts before any user's share. 0 ends its reservation.
+    pub async fn reserve(&self, job: &str, hosts: usize) -> Answer<JobStatus> {
+        self.put(&["jobs", job, "reservation"], &Reservation { hosts }).await
+    }
+
     /// The jobs of a user's sweep, with their held-out losses.
     pub async fn sweep(&self, user: &str, name: &str) -> Answer<Sweep> {
         self.ask(Method::GET, &["sweeps", user, name], SLOW).await
@@ -314,13 +319,18 @@ impl Client {
     }
 
     /// Every user.
-    pub async fn users(&self) -> Answer<Vec<User>> {
+    pub async fn users(&self) -> Answer<Vec<UserStatus>> {
         self.ask(Method::GET, &["users"], QUICK).await
     }
 
     /// Adds a user, and gives the token.
     pub async fn add_user(&self, user: &str, role: Role) -> Answer<Credentials> {
         self.post(&["users"], &NewUser { user: user.into(), role, secret: Some(Token::fresh_secret()) }).await
+    }
+
+    /// Changes a user's weight or caps.
+    pub async fn set_limits(&self, user: &str, limits: &NewLimits) -> Answer<UserStatus> {
+        self.put(&["users", user, "limits"], limits).await
     }
 
     /// Revokes a user's token. The user's jobs go on.
@@ -339,6 +349,11 @@ impl Client {
         Ok(serde_json::from_slice(
             &self.transport.send(Call { method, path, timeout }, |request| request).await?,
         )?)
+    }
+
+    async fn put<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Answer<T> {
+        let call = Call { method: Method::PUT, path, timeout: QUICK };
+        Ok(serde_json::from_slice(&self.transport.send(call, |request| request.json(body)).await?)?)
     }
 
     async fn post<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize) -> Answer<T> {

@@ -60,6 +60,7 @@ fn leader_routes() -> OpenApiRouter<Server> {
         .routes(routes!(jobs::pause))
         .routes(routes!(jobs::resume))
         .routes(routes!(jobs::cancel))
+        .routes(routes!(jobs::reserve))
         .routes(routes!(sweeps::show))
         .routes(routes!(sweeps::cancel))
         .routes(routes!(history::report))
@@ -81,6 +82,7 @@ fn leader_routes() -> OpenApiRouter<Server> {
         .routes(routes!(hosts::readmit))
         .routes(routes!(users::list, users::add))
         .routes(routes!(users::revoke))
+        .routes(routes!(users::set_limits))
         .routes(routes!(sequencer::issue))
         .routes(routes!(tls::authority))
 }

@@ -11,15 +11,16 @@ use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
-use trimtab_coordinator::Account;
+use trimtab_coordinator::{Account, Leader, LimitsChange, Usage};
 
 use super::Server;
 use super::error::{ApiError, Body, Path, Reply};
 use crate::Token;
-use crate::api::{Credentials, NewUser, Role, User};
+use crate::api::{Credentials, NewLimits, NewUser, Role, User, UserStatus};
 
 const FIRST_ADMIN: &str = "admin";
 const NAME_BYTES_MAX: usize = 64;
+const WEIGHTS: std::ops::RangeInclusive<f64> = 0.001..=1000.0;
 
 fn is_name(name: &str) -> bool {
     name.len() <= NAME_BYTES_MAX
@@ -38,6 +39,18 @@ impl FromRequestParts<Server> for User {
 
     async fn from_request_parts(parts: &mut Parts, server: &Server) -> Result<Self, Self::Rejection> {
         authenticate(&parts.headers, server)
+    }
+}
+
+/// A caller who may do everything. Anybody else is refused before the request's body is read.
+pub(super) struct Administrator(pub User);
+
+impl FromRequestParts<Server> for Administrator {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Server) -> Result<Self, Self::Rejection> {
+        let caller = authenticate(&parts.headers, server)?;
+        caller.must_be_admin().map(|()| Self(caller))
     }
 }
 
@@ -79,11 +92,53 @@ impl User {
 }
 
 /// List the users (administrators only)
-#[utoipa::path(get, path = "/v1/users", operation_id = "list_users", responses((status = OK, body = Vec<User>)))]
-pub(super) async fn list(State(server): State<Server>, caller: User) -> Reply<Vec<User>> {
-    caller.must_be_admin()?;
-    let stored = server.leader()?.accounts()?.into_iter().map(User::from);
-    Ok(Json([User { user: FIRST_ADMIN.into(), role: Role::Admin }].into_iter().chain(stored).collect()))
+#[utoipa::path(get, path = "/v1/users", operation_id = "list_users", responses((status = OK, body = Vec<UserStatus>)))]
+pub(super) async fn list(State(server): State<Server>, _: Administrator) -> Reply<Vec<UserStatus>> {
+    Ok(Json(statuses(&server.leader()?)?))
+}
+
+fn statuses(leader: &Leader) -> Result<Vec<UserStatus>, ApiError> {
+    let first = User { user: FIRST_ADMIN.into(), role: Role::Admin };
+    let users = Vec::from_iter([first].into_iter().chain(leader.accounts()?.into_iter().map(User::from)));
+    let usage = leader.usage(&Vec::from_iter(users.iter().map(|it| it.user.as_str())));
+    let status = |(User { user, role }, Usage { limits, hosts, disk_bytes })| {
+        let (weight, max_hosts, max_disk_bytes) = (limits.weight(), limits.max_hosts, limits.max_disk_bytes);
+        UserStatus { user, role, weight, max_hosts, max_disk_bytes, hosts, disk_bytes }
+    };
+    Ok(users.into_iter().zip(usage).map(status).collect())
+}
+
+/// Set a user's weight and caps (administrators only)
+#[utoipa::path(
+    put, path = "/v1/users/{user}/limits", params(("user" = String, Path)), request_body = NewLimits,
+    responses((status = OK, body = UserStatus)),
+)]
+pub(super) async fn set_limits(
+    State(server): State<Server>,
+    Administrator(caller): Administrator,
+    Path(name): Path<String>,
+    headers: HeaderMap,
+    Body(new, _turn): Body<NewLimits>,
+) -> Reply<UserStatus> {
+    let NewLimits { weight, max_hosts, max_disk_bytes } = new;
+    if weight.is_some_and(|weight| !WEIGHTS.contains(&weight)) {
+        return Err(ApiError::invalid(format!(
+            "`weight` must be from {} to {}",
+            WEIGHTS.start(),
+            WEIGHTS.end()
+        )));
+    }
+    let leader = server.leader_for(&caller, &headers)?;
+    let status = || statuses(&leader)?.into_iter().find(|it| it.user == name).ok_or_else(no_such_user);
+    status()?;
+    let weight_thousandths = weight.map(|weight| (weight * 1000.0).round() as u32);
+    leader.set_limits(&name, LimitsChange { weight_thousandths, max_hosts, max_disk_bytes }).await?;
+    tracing::info!(by = caller.user, user = name, ?new, "set a user's limits");
+    status().map(Json)
+}
+
+fn no_such_user() -> ApiError {
+    ApiError::not_found("there is no such user; see `trimtab user list`")
 }
 
 /// Add a user (administrators only)
@@ -139,7 +194,7 @@ pub(super) async fn revoke(
         ));
     }
     if !is_name(&name) || !server.leader_for(&caller, &headers)?.revoke_account(&name).await? {
-        return Err(ApiError::not_found("there is no such user; see `trimtab user list`"));
+        return Err(no_such_user());
     }
     tracing::info!(by = caller.user, user = name, "revoked a user");
     Ok(StatusCode::NO_CONTENT)

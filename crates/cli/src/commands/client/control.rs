@@ -1,8 +1,8 @@
-//! `trimtab pause`, `resume`, `cancel` and `delete`.
+//! `trimtab pause`, `resume`, `cancel`, `reserve` and `delete`.
 
 use serde_json::json;
 use trimtab_launcher::failure::Outcome;
-use trimtab_pool::api::{DeleteQuery, ID_PREFIX, JobStatus};
+use trimtab_pool::api::{DeleteQuery, ID_PREFIX, JobStatus, by_id};
 use trimtab_pool::{Client, ClientError};
 
 use super::{Target, note_if_stopped};
@@ -21,6 +21,21 @@ pub async fn run(
         &job,
         format_args!("{} is {}, at step {} of {}", job.id, job.state, job.saved_step, job.steps),
     )
+}
+
+#[derive(clap::Args)]
+pub struct ReserveArgs {
+    #[command(flatten)]
+    target: Target,
+    /// How many; 0 ends the reservation [default: all that the job asks for]
+    #[arg(long, value_name = "N")]
+    hosts: Option<usize>,
+}
+
+pub async fn reserve(ReserveArgs { target, hosts }: ReserveArgs, output: Output) -> Outcome {
+    let (session, job) = target.find().await?;
+    let job = session.client.reserve(&by_id(&job.id), hosts.unwrap_or(job.hosts_wanted)).await?;
+    output.result(&job, format_args!("{} hosts are reserved for {}", job.reserved_hosts, job.id))
 }
 
 #[derive(clap::Args)]

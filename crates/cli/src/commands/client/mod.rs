@@ -63,6 +63,8 @@ pub enum Command {
     Resume(Target),
     /// Stop a job for good; its saved steps remain
     Cancel(Target),
+    /// Give a job hosts before any user's share
+    Reserve(control::ReserveArgs),
     /// Forget a job that has ended, and free its space
     Delete(control::DeleteArgs),
     /// Copy a job to the pool's archive now, or make or prune an archive
@@ -75,7 +77,7 @@ pub enum Command {
     Drain(hosts::DrainArgs),
     /// Trust hosts again that were quarantined or put on probation for computing wrongly
     Readmit(hosts::ReadmitArgs),
-    /// Add, list and revoke users
+    /// Add, list and revoke users, and set their shares and caps
     User(user::Args),
 }
 
@@ -96,6 +98,7 @@ impl Command {
             Self::Pause(target) => control::run(target, Client::pause, output).await,
             Self::Resume(target) => control::run(target, Client::resume, output).await,
             Self::Cancel(target) => control::run(target, Client::cancel, output).await,
+            Self::Reserve(args) => control::reserve(args, output).await,
             Self::Delete(args) => control::delete(args, output).await,
             Self::Archive(args) => archive::run(args, output).await,
             Self::Restore(args) => archive::restore(args, output).await,

@@ -55,10 +55,13 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
     );
     lines.extend(job.model_notes.iter().map(|note| ("model", note.clone())));
     if !job.state.has_ended() {
-        lines.push((
-            "hosts",
-            format!("{} of {} wanted, in generation {}", job.hosts.len(), job.hosts_wanted, job.generation),
-        ));
+        let (hosts, wanted, generation) = (job.hosts.len(), job.hosts_wanted, job.generation);
+        let reserved = if job.reserved_hosts > 0 {
+            format!(" and {} reserved", job.reserved_hosts)
+        } else {
+            String::new()
+        };
+        lines.push(("hosts", format!("{hosts} of {wanted} wanted{reserved}, in generation {generation}")));
     }
     if let Some(report) = report {
         let is_training = job.state == JobState::Running && report.recovering.is_none();

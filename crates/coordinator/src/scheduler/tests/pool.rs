@@ -54,6 +54,10 @@ impl Pool {
         let claim = Claim {
             id: format!("j{}", self.jobs.len()),
             user: user.into(),
+            weight: 1.0,
+            user_cap: None,
+            reserved: 0,
+            hosts_had: 0,
             priority: 0,
             hosts_wanted,
             min_hosts,
@@ -93,6 +97,19 @@ impl Pool {
         }
     }
 
+    /// The scheduler forgets all that its snapshot lacks.
+    pub fn change_leader(&mut self) {
+        let snapshot = serde_json::to_value(&self.history.accounts).unwrap();
+        (self.now, self.history) = Default::default();
+        self.history.accounts = serde_json::from_value(snapshot).unwrap();
+    }
+
+    /// One round, and then so long without another. No job may change meanwhile.
+    pub fn skip(&mut self, time: Duration) {
+        self.tick();
+        self.now += time;
+    }
+
     pub fn run(&mut self, seconds: u64) {
         (0..Duration::from_secs(seconds).div_duration_f64(TICK) as u64).for_each(|_| self.tick());
     }
@@ -100,7 +117,8 @@ impl Pool {
     /// One round, checked against the scheduler's invariants, and the work until the next.
     pub fn tick(&mut self) {
         let mut live: Vec<&mut Job> = self.jobs.iter_mut().filter(|job| job.ended.is_none()).collect();
-        let claims: Vec<Claim> = live.iter().map(|job| job.claim.clone()).collect();
+        let claims: Vec<Claim> =
+            live.iter().map(|job| Claim { hosts_had: job.claim.held.len(), ..job.claim.clone() }).collect();
         let grants = decide(&mut self.history, self.now, &claims, &self.hosts);
         check(&claims, &self.hosts, &grants);
         let work_waits = grants.iter().any(|grant| grant.hosts.is_empty());
@@ -148,6 +166,13 @@ fn check(claims: &[Claim], hosts: &[Host], grants: &[Grant]) {
         let count = grant.hosts.len();
         assert!(count == 0 || (claim.min_hosts..=claim.hosts_wanted).contains(&count), "{claim:?} {grant:?}");
         assert_eq!(grant.reason.is_some(), count < claim.hosts_wanted, "{claim:?} {grant:?}");
+        if let Some(cap) = claim.user_cap {
+            let own = || claims.iter().zip(grants).filter(|(other, _)| other.user == claim.user);
+            let before: usize = own().map(|(it, _)| it.held.len()).sum();
+            let meanwhile: usize = own().map(|(it, grant)| it.held.len().max(grant.hosts.len())).sum();
+            let after: usize = own().map(|(_, grant)| grant.hosts.len()).sum();
+            assert!(after <= cap && meanwhile <= cap.max(before), "{} passes their cap", claim.user);
+        }
         for &host in &grant.hosts {
             assert!(claim.suits(host, &hosts[host]), "{claim:?} got {host}");
             assert_eq!(owner[host].replace(&claim.id), None, "host {host} is in two jobs");
@@ -157,7 +182,7 @@ fn check(claims: &[Claim], hosts: &[Host], grants: &[Grant]) {
         let lost: Vec<usize> =
             claim.held.iter().copied().filter(|host| !grant.hosts.contains(host)).collect();
         assert!(
-            lost.is_empty() || lost.iter().any(|&host| owner[host].is_some()),
+            lost.is_empty() || claim.user_cap.is_some() || lost.iter().any(|&host| owner[host].is_some()),
             "{claim:?} lost hosts to nobody"
         );
     }

@@ -14,6 +14,7 @@ pub(crate) mod adoption;
 pub(crate) mod assign;
 pub(crate) mod blame;
 mod conclusion;
+pub(crate) mod disk_use;
 pub(crate) mod draft;
 mod fence;
 mod findings;

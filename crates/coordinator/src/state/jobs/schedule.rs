@@ -70,7 +70,7 @@ impl State {
 
         let mut targets = BTreeMap::new();
         for (id, entry) in &mut self.jobs {
-            let Grant { mut hosts, min_hosts, memory, state_bytes, reason, must_save } =
+            let Grant { mut hosts, min_hosts, memory, state_bytes, disk_bytes, reason, must_save } =
                 grants.remove(id).unwrap_or_default();
             let left_out = entry.live.left_out();
             hosts.retain(|host| !left_out.contains_key(host));
@@ -90,6 +90,8 @@ impl State {
             entry.live.state_bytes = state_bytes.unwrap_or(entry.live.state_bytes);
             if !(hosts.is_empty() && entry.live.grant.is_empty() && entry.live.joining.is_empty()) {
                 targets.insert(id.clone(), hosts);
+                let earlier_bytes = entry.live.stored.expected.map_or(0, |(bytes, _)| bytes);
+                entry.live.stored.expected = Some((disk_bytes.max(earlier_bytes), now));
             }
             if !entry.record.wants_hosts() {
                 entry.live.interruption = None;
@@ -193,7 +195,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
             update_unsuitable(record, live, &state.hosts);
         }
     }
-    let mut claims = Vec::new();
+    let (mut claims, census) = (Vec::new(), state.disk_census());
     for (id, entry @ JobEntry { record, live }) in &state.jobs {
         if entry.may_run(now) && has_holders(state, entry, |_| true) {
             let left_out = live.left_out();
@@ -203,6 +205,9 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
             claims.push(Claim {
                 id: id.clone(),
                 user: record.submission.user.clone(),
+                limits: state.register.sharing.limits(&record.submission.user),
+                reserved_hosts: state.register.sharing.reserved_hosts(id),
+                disk: census.of(entry),
                 job: record.submission.job.clone(),
                 submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),

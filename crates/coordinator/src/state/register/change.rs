@@ -8,6 +8,7 @@ use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
+use crate::policy::LimitsChange;
 use crate::record::JobRecord;
 use crate::state::register::accounts::REVOCATIONS_PER_CHECKPOINT;
 use crate::state::register::drains::DrainOrder;
@@ -24,6 +25,11 @@ pub(crate) enum Change<'a> {
     /// Issues the token with this hash, unless there is no room, the user has another or it was revoked.
     AddAccount(blake3::Hash, &'a Account),
     RevokeAccount(&'a str),
+    /// Forgets the limits and reservations that can no longer apply.
+    TidySharing,
+    SetLimits(&'a str, LimitsChange),
+    /// So many hosts are reserved for this job.
+    Reserve(&'a JobId, usize),
     Readmit(&'a HostId),
     /// The next steps of this job will have their manifests on these hosts.
     RunBegins {
@@ -92,6 +98,20 @@ impl State {
             Change::AddAccount(..) if register.accounts_to_list().is_full() => {}
             Change::AddAccount(token_hash, account) => register.accounts.add(token_hash, account),
             Change::RevokeAccount(user) => register.accounts.revoke(user),
+            Change::TidySharing if !register.is_settled() => {}
+            Change::TidySharing => {
+                let owners = jobs.values().map(|job| &job.record.submission);
+                let owners = owners.filter(|it| !it.desired_state.is_deleted()).map(|it| &it.user);
+                let users = BTreeSet::from_iter(owners.chain(register.accounts.all().map(|it| &it.user)));
+                register.sharing.tidy(
+                    |user| users.contains(&user.to_owned()),
+                    |id| jobs.get(id).is_none_or(|job| !job.record.is_final()),
+                );
+            }
+            Change::SetLimits(user, change) => {
+                register.sharing.set_limits(user, change.apply(register.sharing.limits(user)));
+            }
+            Change::Reserve(job, hosts) => register.sharing.reserve(job, hosts),
             Change::Readmit(host) => {
                 register.quarantine.readmit(host);
                 self.order([Order::Announce]);
@@ -240,6 +260,7 @@ impl State {
                     register.safe_number = register.head.number;
                     register.safe_runs.clone_from(&register.head.running);
                     register.safe_accounts = Some(register.head.accounts.clone());
+                    register.safe_sharing.clone_from(&register.head.sharing);
                 }
             }
             Change::LapsesCleared(lapses) => {

@@ -19,6 +19,7 @@ pub(crate) mod quarantine;
 mod racks;
 pub(crate) mod revision;
 mod run;
+pub(crate) mod sharing;
 mod staleness;
 mod voters;
 pub(crate) mod witnesses;
@@ -46,6 +47,7 @@ use crate::state::register::job_list::{Checkpoint, JobList, step_to_list};
 use crate::state::register::quarantine::Quarantine;
 use crate::state::register::revision::Revision;
 use crate::state::register::run::{Doubt, Run};
+use crate::state::register::sharing::Sharing;
 use crate::state::register::voters::Voters;
 
 /// What this process has seen of the register, whether or not it was the leader then.
@@ -89,6 +91,9 @@ pub(crate) struct Register {
     accounts: Accounts,
     /// Those of the newest revision that this term knows to be on enough disks.
     pub safe_accounts: Option<Accounts>,
+    /// What the next revision will say about sharing the pool, and what the newest safe one says.
+    pub sharing: Sharing,
+    pub safe_sharing: Sharing,
     quarantine: Quarantine,
     imports: BTreeSet<JobId>,
     import_steps: BTreeMap<JobId, u64>,
@@ -369,6 +374,8 @@ impl Register {
         (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
         (self.voters, self.one_of_two_will_do) = (revision.voters(), false);
         self.next_leaders_voters.clone_from(&self.voters);
+        self.sharing.clone_from(&revision.sharing);
+        self.safe_sharing.clone_from(&revision.sharing);
         self.set_head(revision);
     }
 
@@ -463,6 +470,7 @@ impl Register {
             accounts: self.accounts_to_list(),
             lacks_revocations: self.head.lacks_revocations
                 || checkpoint.is_some_and(|it| !it.revocations.is_empty()),
+            sharing: self.sharing.clone(),
             quarantine: self.quarantine.clone(),
             import_steps: (!imports.is_empty()).then_some(import_steps),
             imports,

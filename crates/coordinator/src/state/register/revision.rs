@@ -13,6 +13,7 @@ use crate::state::register::accounts::Accounts;
 use crate::state::register::job_list::JobList;
 use crate::state::register::quarantine::Quarantine;
 use crate::state::register::run::Run;
+use crate::state::register::sharing::Sharing;
 
 /// Revisions that follow one which never reached enough disks are numbered within its stride.
 const STRIDE: u64 = 1_000_000;
@@ -66,6 +67,8 @@ pub(crate) struct Revision {
     pub lacks_revocations: bool,
     #[serde(default, skip_serializing_if = "Quarantine::is_empty")]
     pub quarantine: Quarantine,
+    #[serde(default, skip_serializing_if = "Sharing::is_empty")]
+    pub sharing: Sharing,
     /// The ids under which a restore from the archive has begun and not ended.
     pub imports: BTreeSet<JobId>,
     /// For each of those, the latest step that its files may pass for, unless that is 0. Earlier releases have `None`.
