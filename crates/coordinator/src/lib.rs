@@ -51,7 +51,7 @@ pub use error::LeaderError;
 pub use marks::{Marks, SuspectSteps};
 pub use policy::{Claim, DiskUse, Grant, Limits, LimitsChange, Offer, Policy};
 pub use record::{CachedFile, DesiredState, Recovery, Saved, StopMarker, Submission};
-pub use scheduler::fair_share::{FairShare, hosts_wanted};
+pub use scheduler::fair_share::{FairShare, fewest_hosts, hosts_wanted};
 pub use server::{Role, serve};
 pub use state::Copies;
 pub use state::health::Stall;

@@ -115,6 +115,28 @@ impl JobSpec {
         sizes.iter().rfind(|size| size.from_step <= batch).unwrap_or(&sizes[0]).tokens
     }
 
+    /// The tokens in all steps after `step`.
+    pub fn tokens_after(&self, mut step: u64) -> f64 {
+        let mut tokens = 0.0;
+        while step < self.steps {
+            let (batch, sizes) = (self.data.skip_steps.batch_of(step + 1), &self.tokens_per_step.0);
+            let next_size_from = sizes.iter().map(|size| size.from_step).find(|&from| from > batch);
+            // The last step of this size lies in `last..=beyond`.
+            let (mut last, mut beyond) = (step + 1, self.steps);
+            while last < beyond {
+                let middle = beyond - (beyond - last) / 2;
+                if next_size_from.is_none_or(|from| self.data.skip_steps.batch_of(middle) < from) {
+                    last = middle;
+                } else {
+                    beyond = middle - 1;
+                }
+            }
+            tokens += (last - step) as f64 * self.tokens_at(last) as f64;
+            step = last;
+        }
+        tokens
+    }
+
     /// Whether `step` has other data or another size than the step before.
     pub fn begins_phase(&self, step: u64) -> bool {
         self.data.begins_phase(step) || self.tokens_at(step) != self.tokens_at(step - 1)

@@ -261,7 +261,7 @@ pub struct Estimate {
     pub parameters: u64,
     /// What each host needs when the job has all the hosts that it asks for.
     pub wanted: HostNeeds,
-    /// What each host needs when the job has the fewest hosts that it can run on.
+    /// What each host needs when the job has the fewest hosts that it can run on, with their memory.
     pub fewest: HostNeeds,
     /// The history of all its steps, with its copies. It is spread over the pool, and each host's `disk_bytes` has an
     /// even share of it. Drops that the capacity does not force come on top.
@@ -274,9 +274,48 @@ pub struct Estimate {
     /// How long a step would take there, with its part of saving.
     #[serde(default)]
     pub step_seconds: f64,
+    /// How long all its steps would take, with what `churn` costs.
+    #[serde(default)]
+    pub total_seconds: f64,
+    /// Its speed in that time.
+    #[serde(default)]
+    pub tokens_per_second: f64,
+    /// The room that all stable hosts together need.
+    #[serde(default)]
+    pub stable_disk_bytes: u64,
+    /// What lost hosts would cost, if some are spot hosts.
+    #[serde(default)]
+    pub churn: Option<Churn>,
+    /// The machines that all of this is for.
+    #[serde(default)]
+    pub fleet: Fleet,
     /// The best plans with other numbers of pipeline stages, which lost to `plan`.
     #[serde(default)]
     pub alternatives: Vec<Alternative>,
+}
+
+/// What it costs a job if 6% of its spot hosts are replaced each hour.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Churn {
+    /// The hosts that it loses.
+    pub losses_per_hour: f64,
+    /// The share of its time that this takes, from 0 to 1.
+    pub lost_share: f64,
+}
+
+/// The machines that an estimate is for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Fleet {
+    /// Each may run several hosts.
+    pub machines: usize,
+    /// How many of the hosts are spot hosts.
+    pub spot_hosts: usize,
+    /// Of the smallest host.
+    pub threads: usize,
+    /// What a thread reaches in matrix products.
+    pub thread_gflops: f64,
+    /// What a machine sends to the others.
+    pub link_mb_per_s: f64,
 }
 
 /// A plan that was considered, and what spoke against it.

@@ -5,6 +5,7 @@ mod cluster;
 mod completions;
 mod daemon;
 mod data;
+mod dry_run;
 mod etcd;
 mod exec;
 mod host;

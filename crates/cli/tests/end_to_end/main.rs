@@ -35,6 +35,7 @@ mod namesakes;
 mod old_version;
 mod other_users;
 mod pipelines;
+mod planning;
 mod pool;
 mod rights;
 mod run;

@@ -40,13 +40,16 @@ fn every_digest_is_the_same_on_1_3_8_and_13_hosts() {
 #[test]
 fn a_run_is_sized_without_a_pool_and_found_by_its_name_with_its_log_and_loss() {
     let workspace = Workspace::new();
-    let estimate = workspace.run("run job.toml --hosts 2 --dry-run");
+    let estimate = workspace.run("run job.toml --hosts 2 --dry-run --thread-gflops 120");
     assert!(!workspace.path("runs").exists());
     let refused = workspace.try_run("status small");
     assert!(refused.status == Some(2) && refused.stderr.contains("runs/small"), "{refused:?}");
 
     let records = workspace.run("run job.toml --hosts 2");
-    assert_eq!(workspace.run("submit job.toml --hosts 2 --dry-run --dir runs/small"), estimate);
+    assert_eq!(
+        workspace.run("submit job.toml --hosts 2 --dry-run --thread-gflops 120 --dir runs/small"),
+        estimate
+    );
     assert_eq!(workspace.run("status small")[0]["digest"], records[11]["digest"]);
     // Each command starts the stopped cluster anew, so these come from the disks.
     let loss = wait_for("the loss", || workspace.run("queue --dir runs/small")[0]["loss"].as_f64());

@@ -99,7 +99,7 @@ fn a_dry_run_advises_an_interval_only_where_saving_is_dear() {
     workspace.run("cluster up --dir pool --hosts 2");
     let advises = |keys| {
         workspace
-            .try_run(&format!("submit job.toml --dry-run {keys} --dir pool"))
+            .try_run(&format!("submit job.toml --dry-run --thread-gflops 120 {keys} --dir pool"))
             .stdout
             .contains("save.every")
     };

@@ -159,6 +159,11 @@ pub(crate) fn fits_in_memory(job: &Arc<Job>, memories: impl Iterator<Item = Memo
     Size::of(job, &memories).fits(&memories)
 }
 
+/// The fewest hosts on which the scheduler would run `job`, among those with these `memories` and threads.
+pub fn fewest_hosts(job: &Job, memories: impl Iterator<Item = (u64, usize)>) -> usize {
+    Size::of(&Arc::new(job.clone()), &Vec::from_iter(memories)).min_hosts
+}
+
 impl Policy for FairShare {
     fn decide(&mut self, now: Duration, claims: &[Claim], offers: &[Offer]) -> BTreeMap<JobId, Grant> {
         self.update_sizes(claims, offers);

@@ -54,6 +54,10 @@ pub use whole_layers::{Budget, Replica, WAITING_GRADIENTS, WholeLayers};
 /// The first protocol whose hosts can hold whole layers.
 pub const WHOLE_LAYERS_PROTOCOL: u32 = 16;
 
+/// The steps that a lost host costs where sums are delivered within a step. It is mostly the time to fill the pipeline again
+/// (`journal/decisions/step/deliveries.md`).
+const DELIVERED_LOSS_STEPS: f64 = 0.2;
+
 /// What placement needs to know about one host.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostShape {
@@ -148,6 +152,17 @@ pub struct Placement {
 }
 
 impl Parallelism {
+    /// The share of a job's time that goes into work that is done again, if so many hosts are lost in the time of one step.
+    pub fn share_lost(&self, losses_per_step: f64) -> f64 {
+        let slowdown = match (self.delivery_bytes, self.groups.len()) {
+            // A step ends only once it has run through without a loss.
+            (0, 1) if losses_per_step > 0.0 => losses_per_step.exp_m1() / losses_per_step,
+            (0, groups) => 1.0 + losses_per_step / 2.0 / groups as f64,
+            _ => 1.0 + losses_per_step * DELIVERED_LOSS_STEPS,
+        };
+        1.0 - slowdown.recip()
+    }
+
     /// The cheapest way to run `job` on `hosts` that fits their memory and keeps their loads even.
     pub fn choose(job: &Job, hosts: &[HostShape]) -> Self {
         Self::candidates(job, hosts).swap_remove(0).parallelism

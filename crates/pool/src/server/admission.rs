@@ -1,26 +1,21 @@
 //! Admission control: the checks that a job must pass before it is queued.
 
-use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use bytesize::ByteSize;
-use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator::{HostState, HostView, JobView, Leader, host_shapes};
 use trimtab_data::{DataError, DataRoots, Dataset, is_private, is_s3};
-use trimtab_job::placement::{
-    Candidate, HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes, stable_disk_bytes,
-};
+use trimtab_job::placement::{HostShape, footprint, stable_disk_bytes};
 use trimtab_job::{Job, JobSpec, Upload};
 use trimtab_model::torch::Code;
 
 use super::Server;
 use super::data_roots::{check_all_bound, check_bound, resolve};
 use super::error::ApiError;
-use super::save_cost::save_cost;
 use super::stable_room::check_stable_room;
 use super::sweep_members::check_same_sample;
 use super::sweeps::is_in_sweep;
-use crate::api::{Alternative, Estimate, HostNeeds, ParallelPlan, Role, Submission, User};
+use crate::api::{Role, Submission, User};
 
 /// A job that does not say how many hosts it wants gets the pool, up to this many.
 const DEFAULT_HOSTS_MAX: usize = 8;
@@ -36,8 +31,7 @@ pub(super) fn admit(
     leader: &Leader,
     caller: &User,
     Submission { id, job_file, code, probe }: Submission,
-    speeds: MachineSpeeds,
-) -> Result<(Job, Estimate), ApiError> {
+) -> Result<(Job, Dataset), ApiError> {
     check_may_submit(server, caller)?;
     // `Leader::submit` checks that a job with this id is the same job, and lets no submission create a fork.
     let known_id = id.as_ref().and_then(|id| leader.uid_of(id).ok());
@@ -79,9 +73,12 @@ pub(super) fn admit(
     }
     check_fits(leader, &job, view)?;
     add_second_copy(leader, &mut job);
-    let shapes = host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()));
-    let estimate = estimate(&job, &data.source_names(), &shapes, speeds);
-    Ok((job, estimate))
+    Ok((job, data))
+}
+
+/// The hosts that could train, as the planner sees them.
+pub(super) fn shapes(leader: &Leader) -> Vec<HostShape> {
+    host_shapes(trainers(leader).iter().filter_map(|host| host.info.as_ref()))
 }
 
 /// The data of the unfinished jobs in a job's sweep. Reading it again for each of them would take minutes.
@@ -188,8 +185,7 @@ pub(super) fn check_fits(leader: &Leader, job: &Job, earlier: Option<&JobView>) 
     if earlier.is_none_or(|view| view.saved_step == 0) {
         check_stable_room(stable_disk_bytes(&with_own_steps(job)), &leader.hosts())?;
     }
-    let shapes = host_shapes(hosts.iter().filter_map(|host| host.info.as_ref()));
-    check_room(job, earlier, &shapes, hosts.iter().filter_map(|host| host.free_bytes).max())
+    check_room(job, earlier, &shapes(leader), hosts.iter().filter_map(|host| host.free_bytes).max())
         .map_err(ApiError::invalid)
 }
 
@@ -281,92 +277,6 @@ pub(super) fn open_checked(
         data.verify_before_training().map_err(refusal)?;
     }
     Ok(data)
-}
-
-/// What a job needs of each host, and how it would run on `hosts`. If it wants more, they are taken to be like the last,
-/// each on a machine of its own. `sources` are the names in its data set.
-pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: MachineSpeeds) -> Estimate {
-    let copies = |hosts: usize| job.spec.save.copies.min(hosts) as u64;
-    let hosts_wanted = trimtab_coordinator::hosts_wanted(job);
-    let like = hosts.last().copied().unwrap_or(HostShape::uniform(1, 1, 1)[0]);
-    let more = (hosts.len() as u32..).map(|number| HostShape { rack: number, machine: number, ..like });
-    let hosts: Vec<HostShape> = hosts.iter().copied().chain(more).take(hosts_wanted).collect();
-    let threads = hosts.iter().map(|host| host.threads as usize).min().unwrap_or(1);
-    let needs = |hosts| {
-        let footprint = footprint(job, hosts);
-        // Records lie with rank 0 until they are sealed, and are then spread over the hosts.
-        let all_bytes = job.spec.records_bytes(hosts, sources, SEAL_BYTES);
-        let sealed_bytes = all_bytes.saturating_sub(SEAL_BYTES).saturating_mul(copies(hosts));
-        let records_bytes = all_bytes.min(SEAL_BYTES).saturating_add(sealed_bytes / hosts.max(1) as u64);
-        HostNeeds {
-            hosts,
-            memory_bytes: footprint.memory.bytes(threads),
-            disk_bytes: footprint.disk_bytes.saturating_add(records_bytes),
-            disk_after_loss_bytes: footprint
-                .disk_after_loss_bytes
-                .max(footprint.disk_bytes)
-                .saturating_add(records_bytes),
-            disk_used_bytes: footprint.disk_used_bytes.saturating_add(records_bytes),
-        }
-    };
-    let wanted = needs(hosts_wanted);
-    let parameters = footprint(job, 1).parameters;
-    let mut candidates = Parallelism::candidates(&job.to_plan_at_its_largest(), &hosts);
-    let parallelism = candidates.remove(0).parallelism;
-    let machines = BTreeSet::from_iter(hosts.iter().map(|host| host.machine)).len();
-    let unsaved_seconds = parallelism.work.seconds_on(machines, speeds);
-    let limit_bytes = hosts.iter().map(|host| host.memory_bytes).max().unwrap_or(0);
-    let memory_bytes = resident_bytes(job, wanted.hosts, parallelism.memory_bytes, limit_bytes);
-    let saving = save_cost(job, wanted.hosts, threads, unsaved_seconds);
-    let history_bytes = job
-        .spec
-        .records_bytes(wanted.hosts, sources, SEAL_BYTES)
-        .saturating_mul(copies(wanted.hosts))
-        .saturating_add(job.spec.forced_drops_disk_bytes(wanted.hosts));
-    let kind = |it: &Candidate| (it.parallelism.has_whole_layers(), it.parallelism.pipeline_stages.ilog2());
-    candidates.sort_by_key(kind);
-    // The best from each doubling shows the trend.
-    candidates.dedup_by_key(|it| kind(it));
-    let alternative = |Candidate { parallelism, is_uneven, excess_bytes, .. }| {
-        let memory_bytes = resident_bytes(job, wanted.hosts, parallelism.memory_bytes, limit_bytes);
-        Alternative {
-            step_seconds: parallelism.work.seconds_on(machines, speeds) / (1.0 - saving.share),
-            plan: plan(job, parallelism, memory_bytes),
-            fits_memory: excess_bytes == 0,
-            keeps_hosts_level: !is_uneven,
-        }
-    };
-    Estimate {
-        alternatives: candidates.into_iter().map(alternative).collect(),
-        parameters,
-        wanted,
-        fewest: needs(job.min_hosts()),
-        history_bytes,
-        saving,
-        plan: plan(job, parallelism, memory_bytes),
-        step_seconds: unsaved_seconds / (1.0 - saving.share),
-    }
-}
-
-fn plan(job: &Job, parallelism: Parallelism, memory_bytes: u64) -> ParallelPlan {
-    let Parallelism { groups, pipeline_stages, memory, token_bytes, weight_bytes, whole_layers, .. } =
-        parallelism;
-    let layout = job.batch_layout();
-    ParallelPlan {
-        microbatches: layout.microbatches,
-        partitions: layout.partitions,
-        expert_parallel_groups: groups.len(),
-        expert_parallel_size: groups.iter().map(Vec::len).max().unwrap_or(0),
-        pipeline_stages,
-        whole_layers: whole_layers.is_some(),
-        microbatches_in_flight: memory.microbatches_in_flight.min(layout.microbatches.div_ceil(groups.len())),
-        recompute: memory.recompute,
-        forced_spill: !job.spec.balance.spill
-            && trimtab_job::placement::spills(&job.spec, groups.iter().map(Vec::len).sum()),
-        memory_bytes,
-        token_bytes,
-        weight_bytes,
-    }
 }
 
 /// What the steps that `job` has yet to keep will take, if it keeps them more often or on fewer `hosts` than it did `earlier`.

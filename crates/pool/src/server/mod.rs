@@ -14,6 +14,7 @@ mod budget;
 mod dashboard;
 mod data_roots;
 pub(crate) mod error;
+mod estimate;
 mod export;
 mod fork;
 mod forward;
@@ -42,7 +43,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use admission::{check_room, estimate};
+pub use admission::check_room;
+pub use estimate::estimate;
 pub use routes::openapi;
 pub use tls::TlsFiles;
 use tokio::net::TcpListener;

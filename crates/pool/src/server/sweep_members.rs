@@ -9,7 +9,6 @@ use std::path::Path;
 
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader};
-use trimtab_job::placement::MachineSpeeds;
 use trimtab_job::{Job, JobSpec};
 
 use super::Server;
@@ -30,7 +29,7 @@ pub(super) fn admit_without_id(
     let spec = parse(&server.data_roots, &submission.job_file)?;
     let admit_as = |id: Option<&JobView>| {
         let submission = Submission { id: id.map(|view| view.shown_id.clone()), ..submission.clone() };
-        admit(server, leader, caller, submission, MachineSpeeds::ORDINARY).map(|(job, _)| job)
+        admit(server, leader, caller, submission).map(|(job, _)| job)
     };
     let Some(sweep) = spec.sweep.as_ref().filter(|sweep| !sweep.keys.is_empty()) else {
         return Ok((uid_to_add(leader, None)?, admit_as(None)?));

@@ -28,7 +28,8 @@ use trimtab_pool::{Client, ClientError};
 
 pub use self::archive::prepare_archive;
 pub use self::follow::until_done;
-pub use self::submit::{DryRun, JobFile, describe_estimate, note_engine};
+pub use self::submit::{JobFile, note_engine};
+pub use self::table::duration;
 use super::run::for_shell;
 use crate::output::Output;
 use crate::session::{self, Session};

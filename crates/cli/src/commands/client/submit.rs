@@ -1,19 +1,18 @@
 //! `trimtab submit`, and the job file arguments that `trimtab run` shares.
 
-use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 
-use indicatif::{HumanBytes, HumanCount};
 use trimtab_engine_torch::sandbox::{Contents, Environment, Isolation, Limits, Sandbox};
 use trimtab_job::JobSpec;
 use trimtab_launcher::cluster::NamedPython;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::torch::{Asked, Code, STOCK_CODE, TorchJob};
-use trimtab_pool::api::{Estimate, JobStatus, ParallelPlan, SpeedsQuery, Submission};
+use trimtab_pool::api::{JobStatus, Submission};
 
 use super::follow::until_done;
 use super::{ClientError, ID_PREFIX, Pool, note_if_stopped};
+use crate::commands::dry_run::DryRun;
 use crate::hub::{CACHE_VARIABLE, HubName};
 use crate::output::Output;
 use crate::process::memory;
@@ -27,7 +26,7 @@ pub struct JobFile {
     pub path: PathBuf,
     /// How many hosts to train on, in place of the job's `hosts`
     #[arg(long, value_name = "N")]
-    hosts: Option<usize>,
+    pub hosts: Option<usize>,
     /// Set a key of the job file, as in model.experts=512
     #[arg(long = "set", value_name = "KEY=VALUE")]
     sets: Vec<String>,
@@ -240,27 +239,6 @@ fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython], ask
 }
 
 #[derive(clap::Args)]
-pub struct DryRun {
-    /// Check the job and print what it needs, but start and write nothing
-    #[arg(long)]
-    dry_run: bool,
-    /// For the step's estimated time: what a thread reaches in matrix products [default: 120]
-    #[arg(long, value_name = "GFLOP/S", requires = "dry_run")]
-    thread_gflops: Option<NonZeroU32>,
-    /// Likewise, what a machine sends to the others. With it, `run` plans for a machine for each host [default: 250]
-    #[arg(long, value_name = "MB/S", requires = "dry_run")]
-    link_mb_per_s: Option<NonZeroU32>,
-}
-
-impl DryRun {
-    /// `None` unless a dry run is asked for.
-    pub fn speeds(&self) -> Option<SpeedsQuery> {
-        self.dry_run
-            .then_some(SpeedsQuery { thread_gflops: self.thread_gflops, link_mb_per_s: self.link_mb_per_s })
-    }
-}
-
-#[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     job: JobFile,
@@ -310,10 +288,10 @@ async fn submit(args: &Args, output: Output) -> Outcome {
     make_paths_absolute(&mut spec)?;
     let submission = Submission::new(args.id.clone(), &spec, code);
     let session = args.pool.connect().await?;
-    if let Some(speeds) = args.dry_run.speeds() {
-        let estimate = session.client.estimate(&submission, speeds).await?;
+    if args.dry_run.is_asked {
+        let estimate = session.client.estimate(&submission, args.dry_run.speeds()).await?;
         note_engine(&spec, output);
-        return output.result(&estimate, describe_estimate(&estimate));
+        return args.dry_run.show(&estimate, output);
     }
     let job = session.client.submit(submission).await?;
     // The job is queued whatever becomes of this request.
@@ -370,63 +348,4 @@ pub(super) async fn show_queued(
     ));
     let folder = session.folder().map(ToOwned::to_owned);
     until_done(&session.client.clone(), Some(&mut session), folder.as_deref(), job, output).await
-}
-
-pub fn describe_estimate(estimate: &Estimate) -> String {
-    let Estimate { wanted, plan, .. } = estimate;
-    let mut lines = vec![
-        format!("{} parameters on {} hosts", HumanCount(estimate.parameters), wanted.hosts),
-        format!("step     about {:.2} s", estimate.step_seconds),
-        format!("memory   {} a host", HumanBytes(plan.memory_bytes)),
-        format!(
-            "disk     {} a host, with its part of {} of history",
-            HumanBytes(wanted.disk_used_bytes),
-            HumanBytes(estimate.history_bytes)
-        ),
-        format!("written  {} a host and day", HumanBytes(estimate.saving.written_bytes_per_day)),
-        format!(
-            "sent     {} of tokens and {} of weights and gradients a host and step",
-            HumanBytes(plan.token_bytes),
-            HumanBytes(plan.weight_bytes)
-        ),
-        format!("plan     {} microbatches a step, in {}", plan.microbatches, describe_plan(plan)),
-    ];
-    lines.extend(estimate.alternatives.iter().map(|other| {
-        let verdict = match (other.keeps_hosts_level, other.fits_memory) {
-            (false, _) => "the hosts' loads would not be level".to_owned(),
-            (_, false) => format!("{} a host leaves too little room", HumanBytes(other.plan.memory_bytes)),
-            _ => format!(
-                "about {:.2} s, and {} a host",
-                other.step_seconds,
-                HumanBytes(other.plan.memory_bytes)
-            ),
-        };
-        format!("  not    {}: {verdict}", describe_plan(&other.plan))
-    }));
-    lines.extend(plan.forced_spill.then(|| {
-        "hosts would spill although `balance.spill` is false, since their loads could otherwise not be kept level".to_owned()
-    }));
-    lines.extend(estimate.saving.advised_every.map(|every| {
-        format!(
-            "saving would take about {:.0}% of the time; `save.every = {every}` brings that to 5%, and a fault then \
-             costs up to {every} steps",
-            100.0 * estimate.saving.share
-        )
-    }));
-    lines.join("\n")
-}
-
-fn describe_plan(plan: &ParallelPlan) -> String {
-    let ParallelPlan { expert_parallel_groups: groups, expert_parallel_size: size, .. } = plan;
-    let stages = match plan.pipeline_stages {
-        0 | 1 => String::new(),
-        _ if plan.whole_layers => " that hold whole layers".to_owned(),
-        stages => format!(" and {stages} pipeline stages"),
-    };
-    format!(
-        "{groups} replica group{} of up to {size} hosts{stages}, with {} in flight in each{}",
-        if *groups == 1 { "" } else { "s" },
-        plan.microbatches_in_flight,
-        if plan.recompute { ", recomputing activations" } else { "" }
-    )
 }

@@ -24,3 +24,10 @@ pub fn any_columns(heading: Vec<String>, rows: impl Iterator<Item = Vec<String>>
 pub fn percent(share: f64) -> String {
     format!("{:.2}%", 100.0 * share)
 }
+
+/// A time in the largest unit of which it has two, as the dashboard writes it.
+pub fn duration(seconds: f64) -> String {
+    let units = [(86_400.0, "days"), (3600.0, "h"), (60.0, "min")];
+    let (size, unit) = units.into_iter().find(|(size, _)| seconds >= 2.0 * size).unwrap_or((1.0, "s"));
+    format!("{:.1} {unit}", seconds / size)
+}
