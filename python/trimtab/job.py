@@ -71,6 +71,8 @@ class Status:
     computing: Computing | None = None
     archived_step: int | None = None
     archived_at: float | None = None
+    seconds_left: float | None = None
+    reserved_hosts: int = 0
 
 
 class JobFailed(TrimtabError):

@@ -58,6 +58,7 @@ pub use state::health::Stall;
 pub use state::health::progress::Computing;
 pub use state::jobs::assign::host_shapes;
 pub use state::jobs::output::MODEL_OUTPUT;
+pub use state::recent_departures::{Departure, Leaving};
 pub use state::register::Account;
 pub use state::shortages::Shortage;
 pub use tasks::register::note_restored_store;

@@ -88,7 +88,7 @@ pub struct Point {
 }
 
 /// A change of hosts or a pause in saving, as the step records show it.
-#[derive(Clone, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Serialize, ToSchema)]
 pub struct Interruption {
     /// The first step saved afterwards.
     pub step: u64,
@@ -102,11 +102,34 @@ pub struct Interruption {
     pub left: Vec<String>,
     /// Hosts among them that are new.
     pub joined: Vec<String>,
-    /// What went wrong, for the latest recoveries.
+    /// What went wrong, or why hosts left, for the latest ones.
     pub cause: Option<String>,
+    /// The part of the gap beyond what the steps would have taken anyway.
+    pub lost_seconds: f64,
+    /// How many finished steps were computed again, if that is on record.
+    pub recomputed_steps: Option<u64>,
+}
+
+/// What is saved of an [`Interruption`].
+#[derive(Clone, Serialize, Deserialize)]
+struct Gap {
+    step: u64,
+    saved_at: f64,
+    gap_seconds: f64,
+    hosts: usize,
+    left: Vec<String>,
+    joined: Vec<String>,
+    cause: Option<String>,
 }
 
 impl Timeline {
+    /// How long a step took at `step`. One that follows a fault may count the wait, so it is the lesser of two points.
+    pub fn step_seconds(&self, step: u64) -> f64 {
+        let place = self.points.partition_point(|point| point.last_step < step);
+        let seconds = self.points.iter().skip(place).take(2).map(|point| point.seconds.values().sum::<f32>());
+        seconds.reduce(f32::min).map_or(0.0, f64::from)
+    }
+
     /// A fork's first step comes long after its parent's, and perhaps on other hosts, with nothing gone wrong.
     pub fn note_fork_at(&mut self, step: u64) {
         self.recoveries.retain(|it| it.step != step + 1);
@@ -119,7 +142,7 @@ pub struct Summary {
     /// A point has the spans that begin within one multiple of this.
     steps_per_point: u64,
     buckets: Vec<Bucket>,
-    recoveries: VecDeque<Interruption>,
+    recoveries: VecDeque<Gap>,
     previous: Option<Edge>,
 }
 
@@ -129,7 +152,7 @@ pub struct Span {
     first: Edge,
     last: Edge,
     bucket: Bucket,
-    recoveries: VecDeque<Interruption>,
+    recoveries: VecDeque<Gap>,
 }
 
 /// What it takes to time a step against its neighbour in another span.
@@ -205,7 +228,7 @@ impl Span {
     }
 }
 
-fn keep_newest(recoveries: &mut VecDeque<Interruption>, later: VecDeque<Interruption>) {
+fn keep_newest(recoveries: &mut VecDeque<Gap>, later: VecDeque<Gap>) {
     recoveries.extend(later);
     recoveries.drain(..recoveries.len().saturating_sub(RECOVERIES_MAX));
 }
@@ -259,7 +282,7 @@ impl Summary {
         let experts = layers.first().map_or(0, |layer| layer.demand_sums.len());
         let experts_per_row = experts.div_ceil(HEAT_ROWS_MAX).max(1);
         let heat = || self.buckets.iter().filter_map(|bucket| bucket.layers.get(layer));
-        Timeline {
+        let mut timeline = Timeline {
             from_step: self.from_step,
             to_step: self.next_step() - 1,
             steps_per_point: self.steps_per_point,
@@ -271,8 +294,26 @@ impl Summary {
                 .map(|layer| extremes(&layer.demand_percent(), experts_per_row, 100))
                 .collect(),
             bias_e4: heat().map(|layer| extremes(&layer.bias_e4, experts_per_row, 0)).collect(),
-            recoveries: self.recoveries.iter().cloned().collect(),
+            recoveries: Vec::new(),
+        };
+        for Gap { step, saved_at, gap_seconds, hosts, left, joined, cause } in self.recoveries.iter().cloned()
+        {
+            let lost_seconds = (gap_seconds - timeline.step_seconds(step)).max(0.0);
+            let recomputed_steps = None;
+            let found = Interruption {
+                step,
+                saved_at,
+                gap_seconds,
+                hosts,
+                left,
+                joined,
+                cause,
+                lost_seconds,
+                recomputed_steps,
+            };
+            timeline.recoveries.push(found);
         }
+        timeline
     }
 }
 
@@ -395,14 +436,14 @@ fn extremes(values: &[i32], per_row: usize, neutral: i32) -> Vec<i32> {
         .collect()
 }
 
-fn recovery_between(before: &Edge, after: &Edge) -> Option<Interruption> {
+fn recovery_between(before: &Edge, after: &Edge) -> Option<Gap> {
     let (old, new) = (&before.hosts, &after.hosts);
     let gap_seconds = after.finished_at - before.finished_at;
     let work_seconds = before.work_seconds.max(after.work_seconds);
     let only_in = |these: &[String], those: &[String]| {
         these.iter().filter(|host| those.binary_search(host).is_err()).cloned().collect()
     };
-    (old != new || gap_seconds > 2.0 * work_seconds + RECOVERY_SLACK_SECONDS).then(|| Interruption {
+    (old != new || gap_seconds > 2.0 * work_seconds + RECOVERY_SLACK_SECONDS).then(|| Gap {
         step: after.step,
         saved_at: after.saved_at,
         gap_seconds,
@@ -477,5 +518,9 @@ pub(crate) mod tests {
             .into_iter()
             .map(|found| (found.step, found.gap_seconds, found.left));
         assert_eq!(Vec::from_iter(found), [(8, 11.0, vec![]), (9, 2.0, vec!["b".to_owned()])]);
+        assert_eq!(
+            Vec::from_iter(summary.timeline(0).recoveries.iter().map(|it| it.lost_seconds)),
+            [9.0, 0.0]
+        );
     }
 }

@@ -144,6 +144,10 @@ signOut.onclick = () => {
   open();
 };
 addEventListener("hashchange", () => open());
-document.addEventListener("visibilitychange", () => wake());
+document.addEventListener("visibilitychange", () => {
+  // A hidden tab is not refreshed.
+  if (!document.hidden && Date.now() - 1000 * current?.refreshedAt > OVERDUE_MS) markStale("waiting for the server");
+  wake();
+});
 matchMedia("(prefers-color-scheme: dark)").onchange = () => open();
 open();

@@ -1,7 +1,7 @@
 // Several jobs on the same axes, and the keys in which their job files differ.
 
-import { byId, get } from "./api.js";
-import { badge, element, jobLink, show, table } from "./dom.js";
+import { Refusal, byId, get } from "./api.js";
+import { badge, element, jobLink, notice, show, table } from "./dom.js";
 import * as format from "./format.js";
 import { linePlot, metricPlots, middle, namesIn, own, swatch } from "./plots.js";
 
@@ -44,10 +44,11 @@ const heldoutPlots = (points, field, words) =>
 export const compareAddress = (ids) => `#/compare/${ids.map(encodeURIComponent).map(byId).join(",")}`;
 
 export function comparePage(main, wake, ids) {
-  const runs = ids.slice(0, COMPARED_MAX).map((id) => ({ id, points: [], drawn: null }));
+  let runs = ids.slice(0, COMPARED_MAX).map((id) => ({ id, points: [], drawn: null }));
   const [summary, grid, span] = [element("div.card"), element("div.plots"), element("span.muted")];
   const showAll = element("button", { hidden: true, onclick: () => zoom(null) }, "Show all steps");
-  main.append(element("h1", "Compare"), summary, element("div.row", span, showAll), grid);
+  const leftOut = element("div.stack");
+  main.append(element("h1", "Compare"), leftOut, summary, element("div.row", span, showAll), grid);
   const plots = new Map();
   let range = null;
   function zoom(next) {
@@ -79,11 +80,29 @@ export function comparePage(main, wake, ids) {
     show(span, `Saved steps ${steps}. Drag across a plot to zoom.`);
   }
 
+  /** A job that is deleted, or is another user's, does not take the others with it. */
+  const noteRefusal = (run) => (error) => {
+    if (!(error instanceof Refusal && [403, 404, 410].includes(error.status))) throw error;
+    run.refusal = error;
+  };
+
+  function leaveOutRefused() {
+    const refused = runs.filter((run) => run.refusal);
+    if (refused.length === 0) return;
+    if (refused.length === runs.length) throw refused[0].refusal;
+    leftOut.append(...refused.map((run) => notice("warn", `${run.job?.name ?? run.id} is left out: ${run.refusal.message}`)));
+    runs = runs.filter((run) => !run.refusal);
+    plots.forEach((plot) => plot.close());
+    plots.clear();
+    grid.replaceChildren();
+  }
+
   let turn = 0;
   async function refresh() {
     // A job can be submitted again with other keys. Reports are costly, so the jobs take turns.
     const reread = runs[turn++ % runs.length];
-    const haveMore = await Promise.all(runs.map((run) => update(run, range, run === reread)));
+    const haveMore = await Promise.all(runs.map((run) => update(run, range, run === reread).catch(noteRefusal(run))));
+    leaveOutRefused();
     show(summary, table(columns(runs), runs));
     draw();
     return haveMore.includes(true);

@@ -123,10 +123,12 @@ const RECOVERY_COLUMNS = {
   "Next saved step": (recovery) => format.count(recovery.step),
   Saved: (recovery) => format.clock(recovery.saved_at),
   "Time without a save": (recovery) => format.duration(recovery.gap_seconds),
+  "Time lost": (recovery) => format.duration(recovery.lost_seconds),
+  "Computed again": ({ recomputed_steps }) => (recomputed_steps ? format.plural(recomputed_steps, "step") : "–"),
   Hosts: (recovery) => recovery.hosts,
   Change: ({ left, joined }) =>
     [names(left, "left"), names(joined, "joined")].filter(Boolean).join("; ") || "the same hosts",
-  Cause: (recovery) => recovery.cause ?? "No fault is on record. The log lists pauses and resizes.",
+  Cause: (recovery) => recovery.cause ?? usualCause(recovery),
 };
 
 const LOG_COLUMNS = {
@@ -146,6 +148,19 @@ function largest(columns) {
 function names(hosts, verb) {
   if (hosts.length === 0) return null;
   return `${hosts.length > NAMES_SHOWN ? format.plural(hosts.length, "host") : hosts.join(", ")} ${verb}`;
+}
+
+function usualCause({ left, joined }) {
+  const onlyGrew = left.length === 0 && joined.length > 0;
+  return onlyGrew ? "The job got more hosts." : "No fault is on record. The log lists pauses and resizes.";
+}
+
+function totalCost(recoveries) {
+  if (recoveries.length === 0) return null;
+  const sum = (field) => recoveries.reduce((total, recovery) => total + (recovery[field] ?? 0), 0);
+  const again = sum("recomputed_steps") ? `, with ${format.plural(sum("recomputed_steps"), "step")} computed again` : "";
+  const cost = `${format.duration(sum("lost_seconds"))} in all${again}`;
+  return element("p.muted", `${format.plural(recoveries.length, "change")} cost ${cost}.`);
 }
 
 export function jobPage(main, wake, id) {
@@ -221,6 +236,7 @@ export function jobPage(main, wake, id) {
     show(
       recoveries,
       element("h2", "Recoveries and resizes"),
+      totalCost(timeline.recoveries),
       table(RECOVERY_COLUMNS, timeline.recoveries.toReversed(), whenNone),
     );
     if (timeline.points.length === 0) return hasMore;
@@ -283,22 +299,30 @@ function archived({ archived_step, archived_at }) {
   return tile("Archived step", format.count(archived_step), `${age} ago`);
 }
 
+function copiesTile(copies) {
+  if (!copies) return null;
+  const { fewest, wanted, fewest_domains, files_short, lost } = copies;
+  const note = files_short > 0 ? `${format.plural(files_short, "file")} lack copies` : `in ${format.plural(fewest_domains, "failure domain")}`;
+  return tile("Copies", `${Math.min(fewest, wanted)} of ${wanted}`, note, lost ? "bad" : files_short > 0 && "warn");
+}
+
 function figures(job, { recent, copies, recovering }) {
   const { step, share_done } = job.computing ?? {};
   const now = step ? `; ${Math.floor(100 * share_done)}% of step ${format.count(step)} computed` : "";
   const progress = tile("Saved step", format.count(job.saved_step), `of ${format.count(job.steps)}${now}`);
-  const kept = copies
-    ? `${copies.fewest} of ${copies.wanted} copies, ${format.plural(copies.fewest_domains, "failure domain")}`
-    : "";
+  const isTimed = job.state === "running" && job.seconds_left != null;
+  const left =
+    isTimed && tile("Time left", format.duration(job.seconds_left), `until ${format.clock(Date.now() / 1000 + job.seconds_left)}`);
   const held = job.hosts.length > 0 ? `${job.hosts.length} / ${job.hosts_wanted}` : "none now";
-  const hosts = tile("Hosts", held, kept, copies?.files_short > 0 && "warn");
-  if (!recent) return [progress, archived(job), hosts];
+  const hosts = tile("Hosts", held, job.reserved_hosts > 0 ? `${job.reserved_hosts} reserved` : "");
+  if (!recent) return [progress, left || null, archived(job), hosts, copiesTile(copies)];
   const span = `over the last ${format.plural(recent.to_step - recent.from_step + 1, "step")}`;
   const goodput = recent.tokens_per_second && recent.tokens_per_second * (1 - recent.dropped_share);
   const isTraining = job.state === "running" && !recovering;
   const earlier = goodput ? `${format.compact(goodput)} tokens a second when it last ran` : "";
   return [
     progress,
+    left || null,
     archived(job),
     tile(
       "Loss",
@@ -321,5 +345,6 @@ function figures(job, { recent, copies, recovering }) {
       recent.busiest_host > BALANCE_PROMISE ? "bad" : "good",
     ),
     hosts,
+    copiesTile(copies),
   ];
 }

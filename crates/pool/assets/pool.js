@@ -7,26 +7,39 @@ import * as format from "./format.js";
 import { sweepLink } from "./sweep.js";
 
 const ENDED_SHOWN = 100;
+const REASON_LENGTH_MAX = 300;
+const WAYS_OF_LEAVING = { notice: "after a notice", drain: "after a drain", lost: "without warning" };
 const STATE_ORDER = ["unconfirmed", "stalled", "running", "queued", "paused"];
 
 const inState = (items, ...states) => items.filter((item) => states.includes(item.state));
 
+const stepsDone = ({ saved_step, computing }) => (computing ? computing.step - 1 + computing.share_done : saved_step);
+
+/** A traceback says where it comes from in its first line, and what went wrong in its last. The job's page has all of it. */
+function briefly(reason) {
+  const lines = reason.trim().split("\n");
+  const text = lines.length > 1 ? `${lines[0]} … ${lines.at(-1)}` : lines[0];
+  const half = REASON_LENGTH_MAX / 2;
+  return text.length > REASON_LENGTH_MAX ? `${text.slice(0, half)} … ${text.slice(-half)}` : text;
+}
+
 const JOB_COLUMNS = {
-  Job: (job) => [jobLink(job.id, job.name), " ", element("code.muted", job.id), " ", sweepLink(job)],
-  User: (job) => job.user,
+  Job: (job) => [element("span.name", { title: job.name }, jobLink(job.id, job.name)), " ", element("code.muted", job.id), " ", sweepLink(job)],
+  User: (job) => element("span.name", { title: job.user }, job.user),
   State: (job) => badge(job.state),
   "Saved steps": (job) =>
     job.steps &&
     element(
       "div.row",
-      element("progress", { max: job.steps, value: job.saved_step }),
+      element("progress", { max: job.steps, value: stepsDone(job) }),
       `${format.count(job.saved_step)} / ${format.count(job.steps)}`,
     ),
+  Left: (job) => (job.state === "running" && job.seconds_left != null ? format.duration(job.seconds_left) : null),
   Loss: (job) => (job.loss != null ? format.loss(job.loss) : null),
   Hosts: (job) => job.hosts && `${job.hosts.length} / ${job.hosts_wanted}`,
   Priority: (job) => job.priority,
   Submitted: (job) => format.clock(job.submitted_at),
-  Reason: (job) => job.reason,
+  Reason: (job) => job.reason && briefly(job.reason),
 };
 
 const HOST_COLUMNS = {
@@ -42,6 +55,11 @@ const HOST_COLUMNS = {
   "Free disk": (host) => format.bytes(host.disk_free_bytes),
   Reason: (host) => host.reason,
 };
+
+function describeDeparture({ host, at, how, spot }) {
+  const words = `${spot ? "spot" : "stable"} host ${host} left ${WAYS_OF_LEAVING[how]}`;
+  return element("li", element("span.muted", format.clock(at)), " ", element(how === "lost" ? "span.warn" : "span", words));
+}
 
 export function queuePage(main, wake) {
   const [tiles, active, ended] = [element("div.tiles"), element("div.card"), element("div.card")];
@@ -64,8 +82,9 @@ export function queuePage(main, wake) {
   const choose = (id) => (event) => {
     if (event.target.checked) chosen.add(id);
     else chosen.delete(id);
-    compare.disabled = chosen.size < 2 || chosen.size > COMPARED_MAX;
+    enableCompare();
   };
+  const enableCompare = () => (compare.disabled = chosen.size < 2 || chosen.size > COMPARED_MAX);
   const tick = ({ id, name }) =>
     element("input", {
       type: "checkbox",
@@ -79,6 +98,9 @@ export function queuePage(main, wake) {
   main.append(element("div.row", element("h1", "Queue"), filter, compare), tiles, active, ended);
   async function refresh() {
     const [jobs, hosts] = await Promise.all([get(["jobs"]), get(["hosts"])]);
+    const listed = new Set(jobs.map((job) => job.id));
+    chosen.forEach((id) => listed.has(id) || chosen.delete(id));
+    enableCompare();
     const [running, stalled] = [inState(jobs, "running"), inState(jobs, "stalled", "unconfirmed")];
     const users = new Set(running.map((job) => job.user));
     const live = hosts.length - inState(hosts, "down").length;
@@ -114,9 +136,10 @@ export function queuePage(main, wake) {
 
 export function hostsPage(main) {
   const [tiles, fleet, list] = [element("div.tiles"), element("div.card.fleet"), element("div.card")];
-  main.append(element("h1", "Hosts"), tiles, fleet, list);
+  const gone = element("div.card");
+  main.append(element("h1", "Hosts"), tiles, fleet, list, gone);
   async function refresh() {
-    const hosts = await get(["hosts"]);
+    const [hosts, departures] = await Promise.all([get(["hosts"]), get(["departures"])]);
     hosts.sort((a, b) => a.id.localeCompare(b.id, "en", { numeric: true }));
     const [down, away] = [
       inState(hosts, "down"),
@@ -136,6 +159,8 @@ export function hostsPage(main) {
     );
     const troubledFirst = [...down, ...away, ...inState(hosts, "busy", "idle")];
     show(list, table(HOST_COLUMNS, troubledFirst, "No host has connected yet."));
+    const items = departures.toReversed().map(describeDeparture);
+    show(gone, element("h2", "Recent departures"), items.length > 0 ? element("ul", items) : element("p.muted", "No host has left lately."));
   }
   return { title: "Hosts", refresh };
 }

@@ -9,7 +9,8 @@ use serde_json::value::RawValue;
 pub use trimtab_archive::{Archived, Pruned, PrunedJob};
 pub use trimtab_balance::{DropRecord, RerouteRecord};
 pub use trimtab_coordinator::{
-    Computing, Copies, HostState, JobState, Recovering, Recovery, SuspectSteps, Verification,
+    Computing, Copies, Departure, HostState, JobState, Leaving, Recovering, Recovery, SuspectSteps,
+    Verification,
 };
 use trimtab_job::JobSpec;
 use trimtab_job::placement::MachineSpeeds;
@@ -74,6 +75,9 @@ pub struct JobStatus {
     /// How far its hosts have come within the step that they are at.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub computing: Option<Computing>,
+    /// The time until its last step is saved, at its present pace. Only a job that is running or done has one.
+    #[serde(default)]
+    pub seconds_left: Option<f64>,
     /// The step at which it is done.
     pub steps: u64,
     /// Orders the jobs of one user; higher goes first.

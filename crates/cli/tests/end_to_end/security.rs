@@ -103,6 +103,7 @@ fn a_stranger_can_do_nothing_and_a_user_nothing_to_anothers_job() {
         "GET /v1/jobs",
         "GET /v1/jobs/adas",
         "GET /v1/hosts",
+        "GET /v1/departures",
         "GET /v1/sequencer",
         "GET /metrics",
         "POST /v1/jobs",

@@ -9,6 +9,7 @@ use crate::api::sequencer::Subject;
 use crate::api::view::{self, HostView};
 use crate::error::LeaderError;
 use crate::state::Event;
+use crate::state::recent_departures::Departure;
 use crate::tasks::membership;
 use crate::tasks::register::{self, drains};
 
@@ -30,6 +31,11 @@ impl Leader {
             self.check_quorum()?;
         }
         Ok(self.hosts())
+    }
+
+    /// The hosts that have left lately, oldest first.
+    pub fn departures(&self) -> Vec<Departure> {
+        self.term.state().departures.iter().cloned().collect()
     }
 
     /// Fails if the pool has no such host, or if the leader cannot tell yet.

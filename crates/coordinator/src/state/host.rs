@@ -212,6 +212,7 @@ impl State {
     }
 
     pub(super) fn host_left(&mut self, id: &HostId, number: u64, heard_at: Instant) {
+        self.note_departure(id, number, heard_at);
         if let Some(host) = self.hosts.get_mut(id) {
             if let Some(session) = host.session.take_if(|session| session.number == number) {
                 host.lost_info = Some(session.info.clone());

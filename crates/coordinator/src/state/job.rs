@@ -353,6 +353,8 @@ pub(crate) struct Interruption {
     pub handed_over: Option<(u64, Instant)>,
     /// From then until every expert had processed tokens again, once that is so.
     pub serving_seconds: Option<f64>,
+    /// The step that its hosts were computing.
+    pub step: Option<u64>,
     /// The first since that step if this is a later one, with the longest `serving_seconds` of all before this.
     pub first: Option<Box<Self>>,
 }
@@ -365,6 +367,7 @@ impl Interruption {
             is_undated: false,
             handed_over: None,
             serving_seconds: None,
+            step: None,
             first: None,
         }
     }

@@ -18,12 +18,13 @@ pub(crate) mod lacked;
 mod namesakes;
 mod order;
 mod readiness;
+pub(crate) mod recent_departures;
 pub(crate) mod register;
 pub(crate) mod shortages;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
@@ -36,6 +37,7 @@ pub(crate) use self::job::{HolderSets, Interruption, JobEntry, Live, Pin};
 pub(crate) use self::order::{Duty, Order, Task};
 use crate::policy::Policy;
 use crate::state::health::set_aside::SetAside;
+use crate::state::recent_departures::Departure;
 use crate::state::register::{Memory, Register};
 
 pub(crate) struct State {
@@ -47,6 +49,8 @@ pub(crate) struct State {
     pub(super) draining_all_pass: BTreeSet<HostId>,
     /// Whether a task is copying the last copies of hosts that have a notice.
     is_handing_over: bool,
+    /// Oldest first.
+    pub departures: VecDeque<Departure>,
     pub jobs: BTreeMap<JobId, JobEntry>,
     pub policy: Box<dyn Policy>,
     /// How often a host has connected.
@@ -81,6 +85,7 @@ impl State {
             forgotten: BTreeMap::new(),
             draining_all_pass: BTreeSet::new(),
             is_handing_over: false,
+            departures: VecDeque::new(),
             jobs: BTreeMap::new(),
             policy,
             arrivals: 0,

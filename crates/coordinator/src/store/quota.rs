@@ -176,6 +176,7 @@ mod tests {
             seconds: 0.1,
             serving_seconds: None,
             hosts: 1,
+            interrupted_step: Some(u64::MAX),
         };
         record.recoveries = vec![recovery; crate::state::jobs::recoveries::STORED_MAX].into();
         let platform = text()[..1000].into();

@@ -8,7 +8,7 @@ use trimtab_coordinator::{HostView, Leader};
 
 use super::Server;
 use super::error::{ApiError, Path, Reply};
-use crate::api::{HostStatus, User};
+use crate::api::{Departure, HostStatus, User};
 
 impl From<HostView> for HostStatus {
     fn from(view: HostView) -> Self {
@@ -33,6 +33,12 @@ impl From<HostView> for HostStatus {
 #[utoipa::path(get, path = "/v1/hosts", operation_id = "list_hosts", responses((status = OK, body = Vec<HostStatus>)))]
 pub(super) async fn list(State(server): State<Server>, _: User) -> Reply<Vec<HostStatus>> {
     Ok(Json(server.leader()?.list_hosts()?.into_iter().map(HostStatus::from).collect()))
+}
+
+/// List the hosts that have left lately, oldest first
+#[utoipa::path(get, path = "/v1/departures", responses((status = OK, body = Vec<Departure>)))]
+pub(super) async fn departures(State(server): State<Server>, _: User) -> Reply<Vec<Departure>> {
+    Ok(Json(server.leader()?.departures()))
 }
 
 /// Start moving work and copies off a host (administrators only)

@@ -77,6 +77,7 @@ fn leader_routes() -> OpenApiRouter<Server> {
         .routes(routes!(archive::restore))
         .routes(routes!(archive::prune))
         .routes(routes!(hosts::list))
+        .routes(routes!(hosts::departures))
         .routes(routes!(hosts::forget))
         .routes(routes!(hosts::drain, hosts::undrain))
         .routes(routes!(hosts::readmit))

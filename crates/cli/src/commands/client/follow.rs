@@ -26,7 +26,7 @@ const PAGE_STEPS_MAX: u32 = 1024;
 /// Without a terminal there is no bar, but a line this often.
 const LINE_INTERVAL: Duration = Duration::from_secs(5);
 /// A step that has taken this long shows its own progress, without a terminal in a line this often.
-const LONG_STEP: Duration = Duration::from_secs(5);
+pub(super) const LONG_STEP: Duration = Duration::from_secs(5);
 const LONG_STEP_LINE_INTERVAL: Duration = Duration::from_secs(60);
 /// The speed is measured over this many steps.
 const TIMED_STEPS: usize = 16;

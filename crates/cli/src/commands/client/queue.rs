@@ -4,7 +4,8 @@ use trimtab_launcher::failure::Outcome;
 use trimtab_pool::api::QueueEntry::{Confirmed, Unconfirmed};
 use trimtab_pool::api::{JobStatus, UnconfirmedJob};
 
-use super::table::columns;
+use super::follow::{LONG_STEP, describe_computing};
+use super::table::{columns, duration};
 use super::{Pool, note_if_stopped};
 use crate::output::Output;
 
@@ -44,7 +45,7 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     let hidden = if args.all { 0 } else { ended.len().saturating_sub(ENDED_SHOWN) };
     let rows = ended.into_iter().skip(hidden).chain(live).map(row).chain(unconfirmed);
     output.text(columns(
-        ["ID", "NAME", "USER", "STATE", "STEP", "LOSS", "HOSTS", "PRIORITY", "REASON"],
+        ["ID", "NAME", "USER", "STATE", "STEP", "LEFT", "LOSS", "HOSTS", "PRIORITY", "REASON"],
         rows,
     ))?;
     if hidden > 0 {
@@ -53,13 +54,14 @@ pub async fn run(args: Args, output: Output) -> Outcome {
     Ok(())
 }
 
-fn row(job: &JobStatus) -> [String; 9] {
+fn row(job: &JobStatus) -> [String; 10] {
     [
         job.id.clone(),
         job.name.clone(),
         job.user.clone(),
         job.state.to_string(),
-        format!("{}/{}", job.saved_step, job.steps),
+        format!("{}/{}{}", job.saved_step, job.steps, within_step(job).unwrap_or_default()),
+        job.seconds_left.filter(|_| !job.state.has_ended()).map_or("-".into(), duration),
         job.loss.map_or("-".into(), |loss| format!("{loss:.4}")),
         format!("{}/{}", job.hosts.len(), job.hosts_wanted),
         job.priority.to_string(),
@@ -67,13 +69,21 @@ fn row(job: &JobStatus) -> [String; 9] {
     ]
 }
 
-fn unconfirmed_row(job: UnconfirmedJob) -> [String; 9] {
+/// How far a long step has come.
+fn within_step(job: &JobStatus) -> Option<String> {
+    let step_seconds = job.seconds_left? / job.steps.saturating_sub(job.saved_step).max(1) as f64;
+    let computing = job.computing.filter(|_| step_seconds >= LONG_STEP.as_secs_f64())?;
+    Some(format!(" ({})", describe_computing(computing)))
+}
+
+fn unconfirmed_row(job: UnconfirmedJob) -> [String; 10] {
     [
         job.id,
         job.name,
         job.user,
         "unconfirmed".into(),
         "?".into(),
+        "-".into(),
         "-".into(),
         "-".into(),
         "-".into(),

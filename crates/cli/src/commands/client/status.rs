@@ -9,7 +9,7 @@ use trimtab_pool::ClientError;
 use trimtab_pool::api::{Copies, JobReport, JobState, JobStatus, Recent};
 
 use super::follow::describe_computing;
-use super::table::percent;
+use super::table::{duration, percent};
 use super::{Target, for_folder, note_if_stopped};
 use crate::output::Output;
 
@@ -50,6 +50,8 @@ fn lines(Status { job, report }: &Status) -> Vec<(&'static str, String)> {
     ];
     lines.extend(describe_archived(job).map(|words| ("archived", words)));
     lines.extend(job.computing.map(|it| ("now", describe_computing(it))));
+    let left = job.seconds_left.filter(|_| !job.state.has_ended());
+    lines.extend(left.map(|seconds| ("left", format!("about {}", duration(seconds)))));
     lines.extend(
         job.parent.iter().map(|parent| ("fork of", format!("{}, at step {}", parent.id, parent.step))),
     );

@@ -36,4 +36,5 @@ mod stable_room;
 pub(crate) mod successor;
 pub(crate) mod suitability;
 pub(crate) mod takeover;
+mod time_left;
 pub(crate) mod wind_down;

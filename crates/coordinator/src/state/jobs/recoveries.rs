@@ -30,9 +30,18 @@ impl Interruption {
         let gap = previous_saved_at.map(|before| (record.saved_at - before).max(0.0));
         // The commit may overtake a host's report.
         let serving_seconds = self.serving_seconds.unwrap_or_else(|| self.began_at.elapsed().as_secs_f64());
-        let Self { cause, began_at, serving_seconds, .. } = self.into_first(serving_seconds);
+        let Self { cause, began_at, serving_seconds, step: interrupted_step, .. } =
+            self.into_first(serving_seconds);
         let seconds = gap.unwrap_or_else(|| began_at.elapsed().as_secs_f64());
-        Recovery { step: record.step, at: record.saved_at, cause, seconds, serving_seconds, hosts }
+        Recovery {
+            step: record.step,
+            at: record.saved_at,
+            cause,
+            seconds,
+            serving_seconds,
+            hosts,
+            interrupted_step,
+        }
     }
 
     /// The first since the saved step, once the experts have served so many seconds after this one.
@@ -45,7 +54,8 @@ impl Interruption {
 impl Live {
     /// Notes a fault, unless the experts are still waiting after an earlier one.
     pub fn note_fault(&mut self, cause: String, began_at: Instant) {
-        let mut next = Interruption { began_at, ..Interruption::now(cause) };
+        let step = self.health.computing().map(|it| it.step);
+        let mut next = Interruption { began_at, step, ..Interruption::now(cause) };
         if let Some(last) = self.interruption.take() {
             match last.serving_seconds {
                 None => next = last,

@@ -117,7 +117,7 @@ impl State {
         away.filter_map(|(id, host)| Some((id.clone(), self.unix_ms(host.lost_at?)))).collect()
     }
 
-    fn unix_ms(&self, at: Instant) -> u64 {
+    pub fn unix_ms(&self, at: Instant) -> u64 {
         self.began_ms + (at - self.began).as_millis() as u64
     }
 

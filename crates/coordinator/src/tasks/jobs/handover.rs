@@ -4,7 +4,7 @@
 //! - The record is only a hint. It may be missing, old or written by a deposed leader, and then some jobs change hosts.
 //! - It is written when a grant changes, a host is set aside or a job cannot be loaded, and otherwise twice a minute, never for each step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,6 +18,7 @@ use crate::cause;
 use crate::state::health::set_aside::SetAside;
 use crate::state::jobs::takeover::CHANGE_OF_LEADER;
 use crate::state::lacked::Lacked;
+use crate::state::recent_departures::Departure;
 use crate::state::{Event, Interruption, JobEntry, State};
 use crate::store::TermStore;
 use crate::tasks::term::Term;
@@ -46,6 +47,8 @@ struct Handover {
     lacked: BTreeMap<JobId, Lacked>,
     #[serde(default)]
     set_aside: SetAside,
+    #[serde(default)]
+    departures: VecDeque<Departure>,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -84,6 +87,7 @@ impl Handover {
         Self {
             lacked: lacked.collect(),
             set_aside: SetAside::of(&state, now_s),
+            departures: state.departures.clone(),
             jobs: running.collect(),
             policy: state.policy.snapshot(),
             usual_steps: usual_steps.collect(),
@@ -94,10 +98,10 @@ impl Handover {
 
 /// Takes up what the last leader left. The jobs must have been loaded.
 pub(crate) async fn load(store: &dyn MetaStore, state: &mut State, now_s: f64) -> Result<(), MetaStoreError> {
-    let Handover { jobs, policy, usual_steps, faults, lacked, set_aside } =
+    let Handover { jobs, policy, usual_steps, faults, lacked, set_aside, departures } =
         decode(store.get(KEY).await?.as_deref()).unwrap_or_default();
     state.policy.restore(policy);
-    state.inherited_set_aside = set_aside;
+    (state.inherited_set_aside, state.departures) = (set_aside, departures);
     state.note_handed_over(&lacked);
     state.jobs.values_mut().for_each(|entry| entry.live.lacked = entry.live.lacked_in_handover.clone());
     for (id, Running { hosts, interruption }) in jobs {
@@ -122,7 +126,9 @@ pub(super) async fn keep(term: &Arc<Term>) -> Infallible {
     loop {
         let _ = timeout(POLL, term.handover.notified()).await;
         let current = Handover::of(term);
-        let has_drifted = current.policy != written.policy || current.usual_steps != written.usual_steps;
+        let has_drifted = current.policy != written.policy
+            || current.usual_steps != written.usual_steps
+            || current.departures != written.departures;
         let policy_is_due = has_drifted && written_at.elapsed() >= POLICY_SAVED_EVERY;
         let steps = |it: &Handover| Vec::from_iter(it.faults.values().map(|(step, _)| *step));
         // A store that does not answer is the election's concern.

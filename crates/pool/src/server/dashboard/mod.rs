@@ -4,6 +4,7 @@
 //! user's token, under the same rules as for any client.
 
 mod assets;
+mod causes;
 mod summaries;
 mod tickets;
 
@@ -12,7 +13,7 @@ use axum::{Json, Router};
 use serde::Deserialize;
 pub(super) use summaries::{Summaries, keep_current};
 pub(super) use tickets::{Tickets, redeem};
-use trimtab_history::timeline::{Interruption, Timeline};
+use trimtab_history::timeline::Timeline;
 use utoipa::IntoParams;
 
 use self::summaries::{OPEN_ENDED, extend};
@@ -20,10 +21,6 @@ use super::Server;
 use super::budget::Work;
 use super::error::{ApiError, Query, Reply};
 use super::lookup::OwnJob;
-use crate::api::Recovery;
-
-/// A time may be rounded on its way through JSON.
-const SAME_TIME_SECONDS: f64 = 1e-4;
 
 pub(super) fn router() -> Router<Server> {
     assets::router().merge(tickets::router())
@@ -61,29 +58,9 @@ pub(super) async fn timeline(
         extend(&mut summary, &leader, &view, to_step).await?;
         let mut timeline = summary.timeline(query.layer.unwrap_or(0));
         view.submission.job.spec.fork.iter().for_each(|fork| timeline.note_fork_at(fork.step));
-        add_causes(&mut timeline, &view.recoveries);
+        causes::add_recoveries(&mut timeline, &view.recoveries, view.submission.job.spec.save.every);
+        causes::add_departures(&mut timeline, &leader.departures());
         Ok(Json(timeline))
     };
     server.budgets.run(&caller, Work::History, summarize).await
-}
-
-/// Adds the recoveries that the leader saw. It knows their causes, and also those too short to show in the records.
-///
-/// The leader names the last step of the save that ended a recovery, and the records name the first that was computed after
-/// it. The steps of one save have the same `saved_at`.
-fn add_causes(Timeline { from_step, to_step, recoveries, .. }: &mut Timeline, seen: &[Recovery]) {
-    for seen in seen {
-        let (step, cause) = (seen.step, Some(seen.cause.clone()));
-        let is_of_its_save = |found: &Interruption| {
-            found.step == step || found.step < step && (found.saved_at - seen.at).abs() < SAME_TIME_SECONDS
-        };
-        if let Some(found) = recoveries.iter_mut().find(|found| is_of_its_save(found)) {
-            found.cause = cause;
-        } else if (*from_step..=*to_step).contains(&step) {
-            let (saved_at, gap_seconds, hosts) = (seen.at, seen.seconds, seen.hosts);
-            let unmarked =
-                Interruption { step, saved_at, gap_seconds, hosts, left: vec![], joined: vec![], cause };
-            recoveries.insert(recoveries.partition_point(|found| found.step < step), unmarked);
-        }
-    }
 }
