@@ -96,6 +96,47 @@ def test_a_comparison_follows_a_change_of_keys_and_leaves_out_a_forks_own(pool, 
     pool.ask("cancel", "waiting")
 
 
+def test_a_comparison_goes_on_without_a_deleted_job(pool, visit):
+    pool.submit("doomed", *SMALL, "--set=steps=2", "--id=doomed")
+    tab = visit("compare/short,doomed,long")
+    expect(tab.get_by_role("row", name="doomed")).to_be_visible()
+    pool.ask("delete", "doomed")
+    expect(tab.locator(".notice.warn")).to_contain_text("doomed is left out")
+    expect(tab.locator(".plot").first.locator(".legend")).to_contain_text(re.compile("short.*long"))
+    assert "doomed" not in tab.locator(".plots").inner_text()
+
+
+def test_a_traceback_keeps_its_lines_and_neither_it_nor_a_long_name_crowds_the_queue(pool, visit, page):  # noqa: F811
+    failed = {
+        "state": "failed",
+        "name": "W" * 64,
+        "reason": "it raised:\n" + "  a frame\n" * 40 + "ValueError: no",
+    }
+    job = pool.ask("queue")[0] | failed
+    page.route("**/v1/jobs?", lambda route: route.fulfill(json=[job]))
+    page.route("**/v1/jobs/*?", lambda route: route.fulfill(json=job))
+    tab = visit("")
+    expect(tab.get_by_role("cell", name="it raised: … ValueError: no")).to_be_in_viewport(ratio=0.99)
+    tab.get_by_role("link", name="WWW").click()
+    expect(tab.locator(".notice.bad")).to_be_visible()
+    assert tab.locator(".notice.bad").inner_text() == job["reason"]
+
+
+def test_a_tab_that_comes_back_on_a_phone_says_at_once_that_its_figures_are_old(visit):
+    tab = visit("hosts")
+    tab.set_viewport_size({"width": 360, "height": 640})
+    expect(tab.locator("#connection")).to_contain_text("live")
+    tab.route("**/v1/**", lambda route: None)
+    come_back = """() => {
+        const now = Date.now;
+        Date.now = () => now() + 60_000;
+        document.dispatchEvent(new Event("visibilitychange"));
+        return [document.querySelector("#connection").textContent, document.querySelector("header").offsetHeight];
+    }"""
+    words, header_pixels = tab.evaluate(come_back)
+    assert "the figures are from" in words and header_pixels < 110
+
+
 def test_a_comparison_tells_the_phases_of_a_mixture_apart(pool, visit):
     for first, second in "ab", "ba":
         phases = f"[{{from_step=1, weights={{{first}=1}}}}, {{from_step=2, weights={{{second}=1}}}}]"

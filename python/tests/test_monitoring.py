@@ -29,11 +29,11 @@ eval = { every = 8, tokens = 512 }
 
 
 class Pool:
-    def __init__(self, folder):
+    def __init__(self, folder, *flags):
         self.folder = folder
         self.run("data", "prepare", folder / "data", f"--source=code={ROOT / 'crates/pool'}", "--vocab=256")
         (folder / "job.toml").write_text(f"{JOB}\ndata.path = '{folder / 'data'}'")
-        self.ask("cluster", "up", "--hosts=3", "--no-restart")
+        self.ask("cluster", "up", "--hosts=3", "--no-restart", *flags)
         self.listing = json.loads((folder / "cluster/cluster.json").read_text())
         self.url, self.token = self.listing["url"], self.listing["token"]
 

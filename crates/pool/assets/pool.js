@@ -24,7 +24,13 @@ function briefly(reason) {
 }
 
 const JOB_COLUMNS = {
-  Job: (job) => [element("span.name", { title: job.name }, jobLink(job.id, job.name)), " ", element("code.muted", job.id), " ", sweepLink(job)],
+  Job: (job) =>
+    element(
+      "div.row.wrapping",
+      element("span.name", { title: job.name }, jobLink(job.id, job.name)),
+      element("code.name.muted", { title: job.id }, job.id),
+      sweepLink(job),
+    ),
   User: (job) => element("span.name", { title: job.user }, job.user),
   State: (job) => badge(job.state),
   "Saved steps": (job) =>

@@ -108,11 +108,10 @@ pub(super) async fn show(
 }
 
 fn describe(server: &Server, view: &JobView, curve: &Curve) -> SweepRun {
-    let reason = view.submission.verdict.clone().filter(|_| view.state == JobState::Cancelled);
     let (status, all) = (server.job_status(view), &curve.evaluations);
     let stride = all.len().div_ceil(LISTED_EVALUATIONS_MAX).max(1);
     SweepRun {
-        job: JobStatus { loss: curve.loss, reason: status.reason.clone().or(reason), ..status },
+        job: JobStatus { loss: curve.loss, ..status },
         values: view.submission.job.spec.swept_values(),
         heldout_loss: all.last().map(|last| last.heldout_loss),
         evaluations: all.chunks(stride).filter_map(<[_]>::last).copied().collect(),

@@ -54,6 +54,8 @@ pub(crate) struct JobHealth {
     has_committed: bool,
     /// What [`Self::served_until`] was when the generation ended, or else when this one began or last saved a step.
     served_at: Option<Instant>,
+    /// The step that its hosts were computing when its latest generation ended.
+    pub ended_in_step: Option<u64>,
     commits_since_look: u32,
     /// Since its last saved step, or since it got hosts. It counts looks, so the leader's own pauses are left out.
     waited_s: f64,
@@ -129,6 +131,7 @@ impl JobHealth {
     pub fn end_generation(&mut self) {
         self.pace.interrupt();
         self.served_at = self.served_until();
+        self.ended_in_step = self.computing().map(|it| it.step);
         (self.work, self.has_committed, self.deadlock) = (Vec::new(), false, None);
     }
 

@@ -54,7 +54,7 @@ impl Interruption {
 impl Live {
     /// Notes a fault, unless the experts are still waiting after an earlier one.
     pub fn note_fault(&mut self, cause: String, began_at: Instant) {
-        let step = self.health.computing().map(|it| it.step);
+        let step = self.health.computing().map(|it| it.step).or(self.health.ended_in_step);
         let mut next = Interruption { began_at, step, ..Interruption::now(cause) };
         if let Some(last) = self.interruption.take() {
             match last.serving_seconds {
