@@ -1,6 +1,7 @@
 """Forty users, two hundred jobs, thirty-two hosts; one user floods; hosts, a server and the whole pool are killed.
 
     python3 bench/pool/trial.py /tmp/trial
+    python3 bench/pool/trial.py /tmp/trial --sharing --seconds 900    # weights, caps and a reservation; see sharing.py
 
 Needs etcd on PATH. Prints each figure beside its target, and exits with 1 if any is missed.
 """
@@ -18,6 +19,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from cluster import JOB, Cluster, kill, prepare_data, trimtab, wait_until
+from sharing import SharingTrial
 
 HOSTS, USERS, JOBS, FLOOD_JOBS, CANCELLED_JOBS = 32, 40, 200, 100, 10
 # How often each kind is drawn, min_hosts, hosts, steps, tokens a step, experts.
@@ -234,18 +236,25 @@ def figures(trial):
     ]
 
 
+def run_busy_day(folder, seconds, seed):
+    trial = Trial(folder, seconds, seed)
+    trial.run()
+    (folder / "observations.json").write_text(json.dumps([trial.seen, trial.jobs], default=vars))
+    return figures(trial)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=Path, help="a new folder to work in")
-    parser.add_argument("--seconds", type=float, default=150, help="over which light users arrive")
+    parser.add_argument("--seconds", type=float, default=150, help="over which light users arrive, or shares are measured")
+    parser.add_argument("--sharing", action="store_true", help="run the trial of weights, caps and a reservation")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     arguments.folder.mkdir(parents=True)
-    trial = Trial(arguments.folder.resolve(), arguments.seconds, arguments.seed)
-    trial.run()
-    (arguments.folder / "observations.json").write_text(json.dumps([trial.seen, trial.jobs], default=vars))
+    folder, seconds = arguments.folder.resolve(), arguments.seconds
+    results = SharingTrial(folder).run(seconds) if arguments.sharing else run_busy_day(folder, seconds, arguments.seed)
     missed = False
-    for name, value, relation, target in figures(trial):
+    for name, value, relation, target in results:
         met = value <= target if relation == "<=" else value >= target
         missed |= not met
         print(f"{'met   ' if met else 'MISSED'}  {value:8.3f} {relation} {target:<5} {name}")

@@ -23,4 +23,8 @@ Dropping the store's record in favour of that list was worked through, and not b
 The list also lacks the owner and the time of submission, by which a deleted job is told from a rival with its id. All three would have to change together, in the code that detects a lost store.
 That is possible, but a mistake there loses data, whereas this bug refuses a request.
 
+Two cheaper ways were looked at later, and not built. Leaving deleted jobs out of their user's share lets one script use up the whole pool's. A record of about 250 bytes would allow a million jobs,
+but a server of `79db17ff` would take it for a damaged one during an upgrade, and the leader walks every record in each round and copies the register's whole list for each order.
+A real fix must therefore also take deleted jobs out of the leader's memory, into a compact set of used ids that the store and the hosts both keep.
+
 **Test.** `a_user_who_has_deleted_all_their_jobs_may_submit_another` is expected to fail.

@@ -27,3 +27,14 @@ a second for each 9,000 steps in the range. The page fills from the left meanwhi
 - Recoveries are found in the saved records (the hosts changed, or saving paused), so they outlive the leader that saw them.
   Only their causes do not.
 - TensorBoard files are written by a client from saved records, not by the hosts. They cannot show an unsaved or repeated step.
+
+## The time left, and what changes cost
+
+A model that used the dashboard as an operator would could not tell when a job ends, what a lost host had cost, or that a spot host had left after a notice.
+
+- **The time left** comes from the usual step that the leader already keeps for deadlines, and hands to the next leader. Every status then has it without reading a record. In a first step it is extrapolated from the share done, which is low while a pipeline fills.
+- **A change's cost** is its gap less one step, worked out when the timeline is drawn. Storing it would have changed the format of every sealed summary.
+- **The steps computed again** need the step at which the fault struck. Our first version asked for that after the generation's hosts had been dismissed, and so never had it. The browser test found that.
+- **A notice as the cause** comes from the list of departures, matched by host and time. A recovery for each planned change would have counted it among the faults, in `status` and in the audit.
+
+The queue still lets a user tick another's job, since a page does not know who is signed in. The comparison leaves it out, and says why.

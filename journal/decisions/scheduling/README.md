@@ -15,6 +15,7 @@
 | [heartbeats](heartbeats.md) | **Gone.** Sentries that relayed the heartbeats of a large pool. |
 | [hung-hosts](hung-hosts.md) | **Gone.** A watchdog for compute threads that hang. |
 | [scheduling](scheduling.md) | Preempt freely, but never twice in a hurry. |
+| [weights-caps-and-reservations](weights-caps-and-reservations.md) | Administrators' orders live in the register, and fair share remembers days. |
 | [a-new-leader](a-new-leader.md) | One record hands all grants and each user's recent use to the next leader. |
 | [adopting-generations](adopting-generations.md) | A new leader lets running generations go on, and learns which hosts were set aside. |
 | [four-thousand-hosts](four-thousand-hosts.md) | What grew with the square of the hosts on the leader, and what replaced it. |

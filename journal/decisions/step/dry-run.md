@@ -63,3 +63,20 @@ The estimate counted only the sources that a mixture names, and only in sealed r
 | 31,100 steps, from [the earlier run](../saving/long-histories.md#full-disks) | | 548 | 466 to 484 |
 
 The estimate is of the peak, at which each copy has 32 MiB of records that are not sealed yet. The second and third runs ended with 24 and 22 MB of those, and we did not sample their peaks.
+
+## Planning a whole job
+
+abyss's estimate ranged from 2.5 to 16.7 days with the flags, since a dry run put all 128 hosts on one machine and assumed a speed. It now gives each host a machine like its own if they do not fit together, and measures a thread.
+
+| Way to get a thread's speed | Verdict |
+|---|---|
+| The bare loop of `bench/peaks.c` | It needs assembly for each processor, and does not follow the kernels when they change. |
+| A real step of a small model | It takes seconds, and a small model's time is not in its products. |
+| The hosts' own measurements | Right for a live pool, but it needs a message, and there is no pool yet when one plans. Not built: `submit --dry-run` measures the client's machine, and says so. |
+| **The median of checked 128 × 1,024 × 1,024 products in 16 bits, on all cores for 0.2 s** | Chosen. On a crowded Ice Lake it gave 172 and 178 GFLOP/s, where `peaks.c` gave 177 on two cores and 304 on a third. |
+
+One first step of abyss took 1,114 s on 128 Zen 4 VMs whose threads peaked at 176 GFLOP/s, with links of 142 MB/s. For that link the model of `4d5c898c` gives 906 s at 176 GFLOP/s, which is 19% short, and 1,100 s at 140.
+**The measurement was not run on those machines,** so the estimate is within 25% there only if it would have lain between about 110 and 190.
+
+The fewest hosts are those that the scheduler would run the job on: 35 of 25 GiB, where the JSON used to say 2. Churn is modelled. A step that restarts whole takes (e^x − 1) / x times as long at x losses a step,
+and with [deliveries](deliveries.md) a loss costs a fifth of a step, which is that entry's estimate for abyss. Submitting a job no longer works out an estimate that nobody reads.
