@@ -36,5 +36,6 @@ A model that used the dashboard as an operator would could not tell when a job e
 - **A change's cost** is its gap less one step, worked out when the timeline is drawn. Storing it would have changed the format of every sealed summary.
 - **The steps computed again** need the step at which the fault struck. Our first version asked for that after the generation's hosts had been dismissed, and so never had it. The browser test found that.
 - **A notice as the cause** comes from the list of departures, matched by host and time. A recovery for each planned change would have counted it among the faults, in `status` and in the audit.
+  The next leader at first inherited the whole list. The simulator refused that, since nothing durable may name a spot host that has gone, so it now gets only the stable hosts'.
 
 The queue still lets a user tick another's job, since a page does not know who is signed in. The comparison leaves it out, and says why.

@@ -7,7 +7,7 @@ use trimtab_checkpoint::HostId;
 use crate::state::State;
 use crate::state::jobs::recoveries::push_bounded;
 
-/// A fleet of 128 spot hosts loses so many in most of a day. They are part of what the next leader inherits.
+/// A fleet of 128 spot hosts loses so many in most of a day.
 const DEPARTURES_MAX: usize = 128;
 
 /// One time that a host left the pool.

@@ -47,6 +47,7 @@ struct Handover {
     lacked: BTreeMap<JobId, Lacked>,
     #[serde(default)]
     set_aside: SetAside,
+    /// Only those of stable hosts, since nothing durable names a spot host that has gone.
     #[serde(default)]
     departures: VecDeque<Departure>,
 }
@@ -87,7 +88,7 @@ impl Handover {
         Self {
             lacked: lacked.collect(),
             set_aside: SetAside::of(&state, now_s),
-            departures: state.departures.clone(),
+            departures: state.departures.iter().filter(|it| !it.spot).cloned().collect(),
             jobs: running.collect(),
             policy: state.policy.snapshot(),
             usual_steps: usual_steps.collect(),
