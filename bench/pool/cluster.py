@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 import urllib.request
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -39,7 +39,7 @@ def prepare_data(folder: Path) -> Path:
 
 
 class Cluster:
-    def __init__(self, folder, *options):
+    def __init__(self, folder: Path | str, *options: object) -> None:
         self.folder, self.options = Path(folder), options
 
     def __enter__(self):
@@ -58,15 +58,15 @@ class Cluster:
     def processes(self, *roles):
         return [process for process in self.describe()["processes"] if process["role"] in roles]
 
-    def env(self, token=None):
+    def env(self, token: str | None = None) -> dict[str, str]:
         """What a user on another machine would set."""
         cluster = self.describe()
         return {"TRIMTAB_URL": ",".join(cluster["urls"]), "TRIMTAB_TOKEN": token or cluster["token"]}
 
-    def command(self, *arguments):
+    def command(self, *arguments: object) -> list[Any]:
         return trimtab(*arguments, "--dir", self.folder)
 
-    def leaders(self):
+    def leaders(self) -> list[Any]:
         def role(server):
             with urllib.request.urlopen(f"http://{server['address']}/v1/health", timeout=10) as response:
                 return json.load(response)["role"]
@@ -74,7 +74,7 @@ class Cluster:
         return [server for server in self.processes("server") if role(server) == "leading"]
 
 
-def kill(processes):
+def kill(processes: Sequence[Any]) -> None:
     for process in processes:
         try:
             os.kill(process["pid"], signal.SIGKILL)
@@ -82,7 +82,7 @@ def kill(processes):
             pass
 
 
-def wait_until(condition, interval=0.05):
+def wait_until(condition: Callable[[], object], interval: float = 0.05) -> float:
     """Returns the seconds that it took."""
     started = time.time()
     while not condition():

@@ -35,8 +35,7 @@ class SharingTrial:
     def add_user(self, name: str, *limits: object) -> dict[str, str]:
         token = self.cluster.command("user", "add", name)[0]["token"]
         self.cluster.command("user", "set", name, *limits)
-        env: dict[str, str] = self.cluster.env(token)
-        return env
+        return self.cluster.env(token)
 
     def queue(self) -> list[dict[str, Any]]:
         return trimtab("queue", env=self.cluster.env())
