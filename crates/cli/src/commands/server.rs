@@ -65,7 +65,7 @@ pub struct Args {
     // gain to measure. A local cluster gives it by itself. See journal/bugs/archive/tl12-tl13-a-moved-pool.md.
     #[arg(long, value_name = "ID", hide_short_help = true)]
     archive_id: Option<String>,
-    /// Required: how many hosts the pool has. A server whose store is empty cannot otherwise tell a new pool from a lost store
+    /// Required: how many hosts the pool has, without spot hosts. A server whose store is empty cannot otherwise tell a new pool from a lost store
     #[arg(long, value_name = "N", env = "TRIMTAB_EXPECT_HOSTS")]
     expect_hosts: Option<NonZeroUsize>,
     /// Answer and repair, but give no job any hosts

@@ -12,6 +12,7 @@ fn look(commits: u32, usual_s: Option<f64>) -> Look {
         hosts_without: 8,
         stands_still: false,
         usual_disk_spell_s: 0.0,
+        save_s: 0.0,
         have_all_slowed: false,
     }
 }
@@ -180,6 +181,21 @@ fn a_host_that_stops_a_job_with_long_steps_goes_within_30_s() {
         })
     };
     assert_eq!([9.0, 20.0, 180.0].map(goes_at), [5, 6, 9].map(Some));
+}
+
+#[test]
+fn a_disk_gets_the_time_of_a_large_save_and_no_other_part_does() {
+    let goes_at = |part, stands_still, usual_s| {
+        let mut suspects = BTreeMap::new();
+        (1..=200).find(|_| {
+            let symptoms = vec![Symptom { part, is_severe: true, excess: None, why: String::new() }];
+            let look = Look { stands_still, save_s: 50.0, ..look(0, usual_s) };
+            charge(&mut suspects, [("host", symptoms)].into_iter(), &look);
+            suspects["host"].has_cost_severely(14.0)
+        })
+    };
+    assert_eq!([Part::Disk, Part::Link].map(|it| goes_at(it, true, Some(200.0))), [51, 9].map(Some));
+    assert_eq!([Part::Disk, Part::Link].map(|it| goes_at(it, false, None)), [86, 36].map(Some));
 }
 
 /// The first second at which a `part` has cost more than four. The job keeps its pace for half a minute, and then takes four

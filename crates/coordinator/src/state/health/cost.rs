@@ -4,7 +4,7 @@
 //! - Time counts against a host only while it has a symptom, and only beyond what the job would take without it.
 //! - Leaving hosts out costs about as much as was lost before it, so a fault that ends by itself costs at most about twice
 //!   what it had to. But however long its steps, a job stands still for a severe symptom only for seconds,
-//!   unless that is a disk's and the other disks are as slow.
+//!   unless that is a disk's, and the other disks are as slow or it may just be writing gigabytes.
 //! - A mild symptom with which the job has kept its pace does not explain why it is slower later.
 //! - Nor does any mild symptom explain the time that is lost while most disks are much slower than usual.
 
@@ -23,7 +23,7 @@ const EARLIER_PACE_HOLDS_S: f64 = 120.0;
 /// Disks that are slow for less than this may only be busy with a large save.
 const SLOWDOWN_LASTS_FROM_S: f64 = 15.0;
 /// A job with long steps loses more by a restart, so it stands still for this share of one.
-const STANDSTILL_STEPS_MAX: f64 = 0.25;
+pub(super) const STANDSTILL_STEPS_MAX: f64 = 0.25;
 /// With the time to notice a symptom and to restart, this keeps within the 30 s.
 const STANDSTILL_MAX_S: f64 = 8.0;
 /// A save ends with a few hosts writing its manifest, which on disks that are slow alike takes about as long as the rest.
@@ -63,6 +63,8 @@ pub(super) struct Suspect {
     standstill_s: f64,
     /// The job might stand still for this long with any other host in its place.
     standstill_excused_s: f64,
+    /// So much of [`Self::severe_s`] may have been a sound disk's save.
+    saving_s: f64,
     /// The seconds that it is taken to have cost.
     cost_s: f64,
 }
@@ -110,8 +112,12 @@ impl Suspect {
     pub fn has_cost_severely(&self, restart_s: f64) -> bool {
         let step_s = self.earlier.map_or(0.0, |time| time.step_s);
         let standstill_max_s = restart_s.max(STANDSTILL_STEPS_MAX * step_s).min(STANDSTILL_MAX_S);
-        SEVERE_LOSS_SHARE * self.severe_s > restart_s.max(step_s)
-            || self.standstill_s > standstill_max_s.max(self.standstill_excused_s)
+        self.severe_loss_s() > restart_s.max(step_s)
+            || self.standstill_s > standstill_max_s.max(self.standstill_excused_s).max(self.saving_s)
+    }
+
+    fn severe_loss_s(&self) -> f64 {
+        SEVERE_LOSS_SHARE * (self.severe_s - self.saving_s).max(0.0)
     }
 
     /// For how long it has been a suspect, if its link is its only symptom now.
@@ -162,6 +168,8 @@ pub(super) struct Look {
     pub stands_still: bool,
     /// The longest time for which the median host's disk has lately been busy without a break.
     pub usual_disk_spell_s: f64,
+    /// How long a sound disk may be busy with its part of one save, while all others have finished theirs.
+    pub save_s: f64,
     /// Whether most disks have become much slower since the `usual` time was measured.
     pub have_all_slowed: bool,
 }
@@ -275,6 +283,7 @@ pub(super) fn charge<Host: Ord>(
             severe_s: 0.0,
             standstill_s: 0.0,
             standstill_excused_s: 0.0,
+            saving_s: 0.0,
             cost_s: 0.0,
         });
         let is_severe = symptoms.iter().any(|symptom| symptom.is_severe);
@@ -285,6 +294,7 @@ pub(super) fn charge<Host: Ord>(
             symptoms.iter().all(|symptom| symptom.part == Part::Disk || !symptom.is_severe);
         suspect.standstill_excused_s =
             if is_only_its_disk { STANDSTILL_DISK_SPELLS * look.usual_disk_spell_s } else { 0.0 };
+        suspect.saving_s = if is_only_its_disk { look.save_s } else { 0.0 };
         let is_choked = matches!(symptoms[..], [Symptom { part: Part::Link, is_severe: true, .. }])
             || symptoms.iter().any(|symptom| symptom.part == Part::Process && symptom.is_severe);
         let earlier_looks = if suspect.looks_missed <= 1 { suspect.choked_looks } else { 0 };
@@ -294,7 +304,7 @@ pub(super) fn charge<Host: Ord>(
         suspect.stopping_looks = if is_stopping { earlier_looks + 1 } else { 0 };
         (suspect.symptoms, suspect.looks_missed) = (symptoms, 0);
         let measured_s = suspect.behind_s - suspect.allowed_s(look).unwrap_or(0.0);
-        suspect.cost_s = measured_s.max(SEVERE_LOSS_SHARE * suspect.severe_s);
+        suspect.cost_s = measured_s.max(suspect.severe_loss_s());
         most_s = most_s.max(suspect.cost_s);
     }
     suspects.retain(|_, suspect| !suspect.has_recovered());

@@ -355,6 +355,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     full_links::excuse_holders(state, job, &mut holders, now);
     let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };
     let usual_disk_spell_s = symptoms::median(disk_spells_s).unwrap_or(0.0);
+    let save_s = save_s(&state.jobs[job].live);
     let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
         &mut state.job(job).live.health;
     pace.note_conditions(now, symptoms::Conditions::of(&readings));
@@ -369,6 +370,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
             && work.iter().all(|work| work.has_begun)
             && 2 * work.iter().filter(|work| work.is_waiting(now)).count() >= work.len(),
         usual_disk_spell_s,
+        save_s,
         have_all_slowed: pace.have_all_slowed(now),
     };
     harmless.excuse(&mut found, suspects, &look);
@@ -395,6 +397,13 @@ pub(super) fn bytes_per_host(JobEntry { live, .. }: &JobEntry) -> u64 {
 /// How long the state of one of so many `hosts` takes on an ordinary link.
 pub(crate) fn state_move_s(live: &Live, hosts: usize) -> f64 {
     state_bytes_per_host(live, hosts) as f64 / STATE_BYTES_PER_S
+}
+
+/// See [`Look::save_s`]. Leaving a host out in a save costs much of the step, so a job with a long one rather waits.
+fn save_s(live: &Live) -> f64 {
+    let step_s = live.health.usual_step().map_or(live.health.waited_s, |(step_s, _)| step_s);
+    let writing_s = MOVES_ALLOWED_TO_A_NEW_DISK * state_move_s(live, live.health.members.len());
+    writing_s.min(cost::STANDSTILL_STEPS_MAX * step_s)
 }
 
 fn restart_s(JobEntry { live, .. }: &JobEntry) -> f64 {
