@@ -13,6 +13,7 @@ import bisect
 import gzip
 import itertools
 import json
+import os
 import statistics
 import time
 from collections import Counter, defaultdict
@@ -111,7 +112,8 @@ def condense(trace: str, samples: str, bin_micros: int) -> Host:
     processor = next(line for line in Path("/proc/cpuinfo").read_text().splitlines() if "model name" in line)
     return {
         "processor": processor.partition(": ")[2],
-        "threads": len(threads),
+        # Each generation has threads of its own.
+        "threads": min(len(threads), os.cpu_count() or 1),
         "memory_bytes": max((used for _, used, _ in readings), default=0),
         "began": next(it["ts"] for it in events if it["name"] == "pack weights"),
         "ends": ends_of_passes(events),

@@ -135,7 +135,21 @@ So it worked off its microbatches alone for 138 s, while the other replicas were
 
 Even with no waiting, the step would take 2.1 times its limit. Twice `79db17ff` is 771 s on these machines, which needs the tail and three fifths of the other waiting to go, or less to compute.
 
-## The question for a step's turn
+## A step's turn
 
 No step of whole layers has been seen saved on machines since the fix of the late commit, and a step's turn took about 40 s there, where the event model assumes 12.
 Are steps saved promptly, what does the turn consist of on real links, and which code do Zen 4's cores spend their time in? The rig has neither those links nor that processor. Seven layers on 32 machines answer that in three steps.
+
+The build had whole layers, and arranged the head's matrix only where it is used. It ran once on 32 Zen 5 VMs, and once on 32 Zen 4 VMs. These are the third steps.
+
+| | Zen 5 | Zen 4 |
+|---|---|---|
+| The step, s | 122 | 198 |
+| The mean thread in tasks, s | 86 | 155 |
+| Weights have arrived, s | 4 | 5 |
+| From the last arithmetic until the gradients have arrived, s | 1 | 1 |
+| From the norm until the commit of step 2, s | 8 | 14 |
+
+The turn is no problem after the first step, whose weights take 15 to 23 s. Later ones travel as differences, and all gradients but the last host's leave while the line drains. The 25 s of the earlier run were that drain.
+On Zen 5, three loops of the integer products had 61% of the busy cores' samples, some 30 other vector loops 26%, and page faults about 3%.
+The run also showed [waves in the load](the-order-of-tasks.md), and the one on Zen 4 [lost its last step to slow disks](../../bugs/scheduling/sound-disks-at-the-end-of-a-large-save.md).
