@@ -355,7 +355,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     full_links::excuse_holders(state, job, &mut holders, now);
     let spares = if found.is_empty() { 0 } else { spare_trainers(state, job, now) };
     let usual_disk_spell_s = symptoms::median(disk_spells_s).unwrap_or(0.0);
-    let save_s = save_s(&state.jobs[job].live);
+    let save_s = save_s(state, &state.jobs[job].live);
     let JobHealth { pace, members, work, suspects, harmless, commits_since_look, .. } =
         &mut state.job(job).live.health;
     pace.note_conditions(now, symptoms::Conditions::of(&readings));
@@ -400,9 +400,11 @@ pub(crate) fn state_move_s(live: &Live, hosts: usize) -> f64 {
 }
 
 /// See [`Look::save_s`]. Leaving a host out in a save costs much of the step, so a job with a long one rather waits.
-fn save_s(live: &Live) -> f64 {
+fn save_s(state: &State, live: &Live) -> f64 {
     let step_s = live.health.usual_step().map_or(live.health.waited_s, |(step_s, _)| step_s);
-    let writing_s = MOVES_ALLOWED_TO_A_NEW_DISK * state_move_s(live, live.health.members.len());
+    // The stable hosts take a copy of all that spot hosts save.
+    let disks = state.hosts.values().filter(|host| !host.is_spot()).count().min(live.health.members.len());
+    let writing_s = MOVES_ALLOWED_TO_A_NEW_DISK * state_move_s(live, disks);
     writing_s.min(cost::STANDSTILL_STEPS_MAX * step_s)
 }
 
