@@ -19,5 +19,6 @@
 | [waiting-for-memory](waiting-for-memory.md) | Products prefetch for the short loops, and updates stay in the cache. tide still pays for the checksums. |
 | [cost-of-the-checks](cost-of-the-checks.md) | The same checks go through memory less often. Jobs are still much slower than without second runs. |
 | [one-checksum-and-long-spans](one-checksum-and-long-spans.md) | Factors store weighted sums, second runs compare as they write, and 7 bits can share a scale among 256 values. |
+| [second-runs-without-copies](second-runs-without-copies.md) | A kernel that works in place needs no copy, and rows go in bands. tide, reef and ocean are still slower than without the checks. |
 | [arm-and-amx](arm-and-amx.md) | Arm has vector code with the same bits, tested under QEMU. AMX has only a design. |
 | [cost-of-muon](cost-of-muon.md) | Muon goes by tiles that threads share, and is now bound by its products. |
