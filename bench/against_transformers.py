@@ -42,6 +42,13 @@ FAMILIES: dict[str, dict[str, Any]] = {
     "olmoe": {"num_experts": 16, "num_key_value_heads": 6},
     "mixtral": {"num_local_experts": 8, "num_experts_per_tok": 2, "intermediate_size": 1024},
     "granitemoe": {"num_local_experts": 16},
+    "gpt_oss": {"num_local_experts": 16, "intermediate_size": 768, "num_attention_heads": 16},
+    "qwen3_5_moe_text": FINE
+    | {"num_experts": 16, "shared_expert_intermediate_size": 384, "num_hidden_layers": 4}
+    | {"linear_num_key_heads": 6, "linear_num_value_heads": 12},
+    "gemma4_text": FINE
+    | {"num_experts": 16, "top_k_experts": 4, "enable_moe_block": True, "hidden_size_per_layer_input": 0}
+    | {"intermediate_size": 768, "attention_k_eq_v": True, "final_logit_softcapping": 30.0},
 }
 
 
@@ -79,7 +86,10 @@ def main() -> None:
     options, threads = parser.parse_args(), len(os.sched_getaffinity(0))
     torch.set_num_threads(threads)
     for family in options.families:
-        config = transformers.AutoConfig.for_model(family, **SIZES | FAMILIES[family])
+        keys = SIZES | FAMILIES[family]
+        if "top_k_experts" in keys:
+            del keys["num_experts_per_tok"]
+        config = transformers.AutoConfig.for_model(family, **keys)
         model = transformers.AutoModelForCausalLM.from_config(config)  # type: ignore[no-untyped-call]
         model.to(torch.float32 if options.f32 else torch.bfloat16)
         for _ in range(options.rounds):

@@ -6,6 +6,7 @@ import torch
 from transformers import AutoConfig, AutoModelForCausalLM
 
 BUILT_IN = ["ernie4_5_moe", "glm4_moe", "qwen3_moe", "olmoe", "mixtral", "granitemoe", "deepseek_v3"]
+BUILT_IN += ["gpt_oss", "qwen3_next", "qwen3_5_moe_text", "gemma4"]
 # It is padded beyond the tests' tokenizers.
 VOCAB = 320
 
@@ -55,6 +56,22 @@ def random_config(family, seed):
         "routed_scaling_factor": draw.uniform(1, 3),
         "norm_topk_prob": is_odd,
     }
+    # A generator of its own leaves the other families' models as they are.
+    more = random.Random(f"{family} {seed} more")
+    hybrid = width | {
+        "num_experts": experts,
+        "shared_expert_intermediate_size": more.randint(9, 50),
+        "head_dim": 2 * head_dim,
+        "partial_rotary_factor": 0.5,
+        # With less, the norm of a head's first outputs is nearly a sign, and transformers strays from itself in float64.
+        "rms_norm_eps": 1e-3,
+        "layer_types": ["linear_attention", "full_attention", "linear_attention"][:layers],
+        "linear_num_key_heads": kv_heads,
+        "linear_num_value_heads": heads,
+        "linear_key_head_dim": more.randint(5, 40),
+        "linear_value_head_dim": more.randint(5, 70),
+        "linear_conv_kernel_dim": more.randint(2, 4),
+    }
     keys |= {
         "ernie4_5_moe": width
         | {
@@ -84,7 +101,32 @@ def random_config(family, seed):
             "q_lora_rank": draw.randint(8, 30) if is_odd else None,
             "rope_interleave": seed % 3 != 0,
         },
+        "gpt_oss": {
+            "num_local_experts": experts,
+            "sliding_window": draw.randint(2, 30),
+            "swiglu_limit": 2.5,
+            "attention_bias": is_odd,
+        },
+        "qwen3_next": hybrid | {"norm_topk_prob": is_odd, "mlp_only_layers": [0] * dense_layers},
+        "qwen3_5_moe_text": hybrid,
+        "gemma4": width
+        | {
+            "enable_moe_block": True,
+            "hidden_size_per_layer_input": 0,
+            "num_experts": experts,
+            "top_k_experts": top_k,
+            "sliding_window": more.randint(2, 30),
+            "attention_k_eq_v": is_odd,
+            "global_head_dim": 2 * more.randint(4, 20),
+            "num_global_key_value_heads": 1,
+            "final_logit_softcapping": 3.0 if is_odd else None,
+            "rope_parameters": None,
+            "pad_token_id": 0,
+        },
     }[family]
+    if family == "gemma4":
+        del keys["num_experts_per_tok"]
+        return AutoConfig.for_model(family, text_config=keys, tie_word_embeddings=keys["tie_word_embeddings"])
     return AutoConfig.for_model(family, **keys)
 
 
@@ -93,7 +135,14 @@ def save(family, seed, folder):
     torch.manual_seed(seed)
     model = AutoModelForCausalLM.from_config(random_config(family, seed))
     for key, tensor in model.state_dict().items():
-        tensor.normal_(mean=float("norm" in key), std=0.02 if "e_score" in key else 0.15)
+        # Factors begin at one, but for the norms that add one to their weights.
+        is_factor = bool((tensor == 1).all()) and not key.endswith("dt_bias")
+        tensor.normal_(mean=float(is_factor), std=0.02 if "e_score" in key else 0.15)
+        # States then last for many tokens, and Gemma's scores, which have no other factor, get the usual size.
+        if key.endswith("A_log"):
+            tensor -= 2
+        elif family == "gemma4" and "q_norm" in key:
+            tensor /= len(tensor) ** 0.5
     model.save_pretrained(folder)
     return folder
 

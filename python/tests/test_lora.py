@@ -42,7 +42,8 @@ def job_of(root, family, seed=1):
         model = random_models.load(random_models.save(family, seed, root / "f32"))
         # Every token takes all experts, since two programs may break a near tie differently.
         experts = next(len(it) for name, it in model.named_parameters() if name.endswith("experts.down_proj"))
-        model.config.num_experts_per_tok = experts
+        text = model.config.get_text_config()
+        setattr(text, "top_k_experts" if family == "gemma4" else "num_experts_per_tok", experts)
         if hasattr(model.config, "n_group"):
             model.config.topk_group = model.config.n_group
         model.bfloat16().save_pretrained(base)
@@ -229,6 +230,10 @@ def test_an_adapter_is_refused_unless_it_holds_all_that_was_trained(cluster, roo
         ("qwen3_moe", {"target_modules": ["q_proj", "v_proj"]}),
         ("olmoe", {"target_modules": ["o_proj", "gate_proj", "up_proj", "down_proj"]}),
         ("mixtral", {"target_modules": ["k_proj"], "target_parameters": ["experts.down_proj"]}),
+        (
+            "gpt_oss",
+            {"target_modules": [], "target_parameters": ["experts.gate_up_proj", "experts.down_proj"]},
+        ),
         ("granitemoe", {"target_modules": [], "target_parameters": ["experts.gate_up_proj"]}),
         ("ernie4_5_moe", {"target_modules": ["q_proj"], "modules_to_save": ["embed_tokens", "lm_head"]}),
         (

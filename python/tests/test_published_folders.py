@@ -11,12 +11,16 @@ import pytest
 import random_models
 import torch
 import transformers
+from peft import LoraConfig, PeftModel, get_peft_model
 from safetensors.torch import load_file, save_file
 
 import trimtab
 import trimtab.torch
 
 TOKENS = torch.arange(64)[None]
+ENGINES = pytest.mark.parametrize(
+    "engine", [{}, {"model.code": "transformers:auto"}], ids=["built-in", "pytorch"]
+)
 FP8 = {"quant_method": "fp8", "fmt": "e4m3", "activation_scheme": "dynamic"}
 SIZES = {
     "vocab_size": 320,
@@ -86,8 +90,8 @@ def rewrite(folder, tensors, **config):
     (folder / "config.json").write_text(json.dumps(config_of(folder) | config))
 
 
-def first_loss(model, keys):
-    tokens = torch.from_numpy(trimtab.Batches(keys).train(1).tokens)
+def first_loss(model, keys, step=1):
+    tokens = torch.from_numpy(trimtab.Batches(keys).train(step).tokens)
     with torch.no_grad():
         logits = model(input_ids=tokens[:, :-1]).logits
     return pytest.approx(float(torch.nn.functional.cross_entropy(logits.mT, tokens[:, 1:])), rel=2e-5)
@@ -145,8 +149,9 @@ def test_fp8_is_dequantized_and_the_export_has_every_tensor(cluster, root, keys,
         torch.testing.assert_close(model.state_dict(), dequantized_by_transformers(base), rtol=0, atol=0)
 
 
-def test_mxfp4_is_dequantized_as_in_transformers(cluster, root, keys, tmp_path):
-    base = root / "gpt-oss"
+@ENGINES
+def test_mxfp4_is_dequantized_as_in_transformers(cluster, root, keys, tmp_path, engine):
+    base = root / tmp_path.name
     config = transformers.GptOssConfig(**SIZES, head_dim=32, intermediate_size=160, num_local_experts=4)
     transformers.GptOssForCausalLM(config).bfloat16().save_pretrained(base)
     tensors = tensors_of(base)
@@ -161,19 +166,23 @@ def test_mxfp4_is_dequantized_as_in_transformers(cluster, root, keys, tmp_path):
     rewrite(
         base, tensors, quantization_config={"quant_method": "mxfp4", "modules_to_not_convert": ["lm_head"]}
     )
-    job = cluster.submit(keys | {"init.path": base}).wait(timeout=600)
+    job = cluster.submit(keys | engine | {"init.path": base}).wait(timeout=600)
     job.export(tmp_path, max_shard_size="300KB")
 
     model = random_models.load(tmp_path)
     torch.testing.assert_close(model.state_dict(), dequantized_by_transformers(base), rtol=0, atol=0)
     assert job.steps().loss[1] == first_loss(model, keys)
-    torch.testing.assert_close(trimtab.torch.from_pretrained(tmp_path)(TOKENS).logits, model(TOKENS).logits)
+    if engine:
+        torch.testing.assert_close(
+            trimtab.torch.from_pretrained(tmp_path)(TOKENS).logits, model(TOKENS).logits
+        )
 
 
+@ENGINES
 def test_a_language_model_below_a_text_config_trains_and_its_export_keeps_the_rest(
-    cluster, root, keys, tmp_path
+    cluster, root, keys, tmp_path, engine
 ):
-    base, whole = root / "qwen3.5", transformers.Qwen3_5MoeForConditionalGeneration
+    base, whole = root / tmp_path.name, transformers.Qwen3_5MoeForConditionalGeneration
     text = QWEN | {"layer_types": ["linear_attention", "full_attention"], "mtp_num_hidden_layers": 1}
     text |= {
         "linear_key_head_dim": 8,
@@ -186,7 +195,7 @@ def test_a_language_model_below_a_text_config_trains_and_its_export_keeps_the_re
         base, save_original_format=False
     )
     rewrite(base, tensors_of(base) | {"mtp.fc.weight": torch.randn(64, 128).bfloat16()})
-    job = cluster.submit(keys | {"init.path": base}).wait(timeout=600)
+    job = cluster.submit(keys | engine | {"init.path": base}).wait(timeout=600)
     job.export(tmp_path)
 
     assert job.steps().loss[1] == first_loss(random_models.load(base), keys)
@@ -196,7 +205,85 @@ def test_a_language_model_below_a_text_config_trains_and_its_export_keeps_the_re
     torch.testing.assert_close(ours.state_dict(), theirs.state_dict(), rtol=0, atol=0)
     assert torch.equal(tensors_of(tmp_path)["mtp.fc.weight"], tensors_of(base)["mtp.fc.weight"])
     assert transformers.AutoModelForCausalLM.from_pretrained(tmp_path).dtype == torch.float32
-    assert job.steps().loss[1] == first_loss(trimtab.torch.from_pretrained(tmp_path), keys)
+    if engine:
+        assert job.steps().loss[1] == first_loss(trimtab.torch.from_pretrained(tmp_path), keys)
+
+
+def with_vision(family, folder):
+    """A random model in bfloat16 beside a vision tower, with the keys that only the published files have."""
+    if family == "gemma4":
+        text = random_models.random_config(family, 1).text_config.to_diff_dict()
+        vision = {"hidden_size": 32, "intermediate_size": 32, "num_hidden_layers": 1, "head_dim": 16}
+        vision |= {"num_attention_heads": 2, "num_key_value_heads": 2, "position_embedding_size": 16}
+        text["use_bidirectional_attention"] = "vision"
+    else:
+        text, vision = random_models.random_config(f"{family}_text", 1).to_diff_dict(), VISION
+        text |= {"attn_output_gate": True, "mamba_ssm_dtype": "float32", "mlp_only_layers": []}
+        text["rope_parameters"] |= {"mrope_interleaved": True, "mrope_section": [1, 1, 1]}
+    config = transformers.AutoConfig.for_model(
+        family,
+        text_config=text | {"initializer_range": 0.15},
+        vision_config=vision,
+        tie_word_embeddings=text["tie_word_embeddings"],
+    )
+    torch.manual_seed(0)
+    model = transformers.AutoModelForImageTextToText.from_config(config).bfloat16()
+    for name, weight in model.named_parameters():
+        if name.endswith("A_log"):
+            weight.data = weight.data.float() + 1e-3
+    model.save_pretrained(folder, save_original_format=False)
+    return folder
+
+
+def load_with_vision(folder):
+    model, loading = transformers.AutoModelForImageTextToText.from_pretrained(
+        folder, dtype=torch.float32, experts_implementation="eager", output_loading_info=True
+    )
+    assert not any(loading.values()), loading
+    return model
+
+
+@pytest.mark.parametrize("family", ["qwen3_5_moe", "gemma4"])
+def test_adapters_and_forks_of_a_model_with_a_vision_tower_load_in_its_class(
+    cluster, root, keys, tmp_path, family
+):
+    base = with_vision(family, root / f"vision-{family}")
+    tuning = {"init.path": base, "lora.rank": 2, "optimizer": {"lr": 0.01, "warmup_steps": 0}}
+    job = cluster.submit({key: it for key, it in keys.items() if key != "optimizer.lr"} | tuning).wait(
+        timeout=600
+    )
+    assert 'frozen_in_f32 = "all"' not in cluster._run("status", job.id)[0]["job_file"]
+    job.export(tmp_path / "adapter", adapter=True)
+    job.export(tmp_path / "merged")
+
+    assert job.steps().loss[1] == first_loss(load_with_vision(base), keys)
+    merged = load_with_vision(tmp_path / "merged")
+    beside = PeftModel.from_pretrained(load_with_vision(base), tmp_path / "adapter").merge_and_unload()
+    torch.testing.assert_close(merged.state_dict(), beside.state_dict(), atol=1e-6, rtol=0)
+
+    fork = job.fork(set={"steps": 2, "model.rope_theta": 3.0, "optimizer.lr": 0}).wait(timeout=600)
+    fork.export(tmp_path / "fork")
+    assert fork.steps().loss[2] == first_loss(
+        load_with_vision(tmp_path / "fork"), keys | {"steps": 2}, step=2
+    )
+
+
+def test_a_job_goes_on_from_an_adapter_of_the_language_model_alone_and_exports_it_for_the_whole(
+    cluster, root, keys, tmp_path
+):
+    base, adapter = with_vision("qwen3_5_moe", root / "whole"), root / "adapter-of-text"
+    targets = {"target_modules": ["q_proj", "in_proj_z"], "target_parameters": ["experts.down_proj"]}
+    model = get_peft_model(random_models.load(base), LoraConfig(r=2, init_lora_weights=False, **targets))
+    model.save_pretrained(adapter)
+    job = cluster.submit(keys | {"init.path": base, "init.adapter": adapter}).wait(timeout=600)
+    job.export(tmp_path, adapter=True)
+
+    assert job.steps().loss[1] == first_loss(model, keys)
+    assert job.steps().loss[1] == first_loss(
+        PeftModel.from_pretrained(load_with_vision(base), tmp_path), keys
+    )
+    with pytest.raises(ValueError, match="target"):
+        PeftModel.from_pretrained(random_models.load(base), tmp_path)
 
 
 def test_glm_4_7_flash_is_built_in_and_keeps_its_class(cluster, root, keys, tmp_path):

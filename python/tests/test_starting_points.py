@@ -153,9 +153,9 @@ def test_a_name_on_the_hub_is_pinned_to_what_was_first_fetched(
 
 
 def test_another_class_trains_in_the_pytorch_engine_and_so_does_its_export(keys, tmp_path):
-    sizes = {key: value for key, value in FAMILIES["GptOss"][1].items() if key != "family"}
-    config = transformers.GptOssConfig(vocab_size=320, **sizes)
-    transformers.GptOssForCausalLM(config).bfloat16().save_pretrained(tmp_path / "base")
+    sizes = {key: value for key, value in FAMILIES["Qwen3Moe"][1].items() if key != "family"}
+    config = transformers.Qwen2MoeConfig(vocab_size=320, shared_expert_intermediate_size=16, **sizes)
+    transformers.Qwen2MoeForCausalLM(config).bfloat16().save_pretrained(tmp_path / "base")
     record, said = run(keys | {"init.path": tmp_path / "base", "optimizer.lr": 0.01}, tmp_path / "run")
     assert "the PyTorch engine trains" in said
     command = [find_program(), "export", "job", tmp_path / "out", f"--dir={tmp_path / 'run'}"]

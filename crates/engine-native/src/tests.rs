@@ -96,6 +96,60 @@ fn scaled_sizes() -> ModelConfig {
     }
 }
 
+/// gpt-oss, with a window that ends within a tile, and a clamp that some values reach.
+fn windowed_sizes() -> ModelConfig {
+    ModelConfig {
+        family: Some(Family::GptOss),
+        layer_types: vec![LayerType::SlidingAttention, LayerType::FullAttention],
+        sliding_window: Some(11),
+        swiglu_limit: Some(1.5),
+        attention_bias: true,
+        kv_heads: Some(1),
+        shared_experts: 0,
+        ..softmax_sizes()
+    }
+}
+
+/// Qwen3-Next, with a tile that is shorter than the convolution, and states that take strips of every width.
+fn linear_sizes() -> ModelConfig {
+    ModelConfig {
+        family: Some(Family::Qwen3Next),
+        layer_types: vec![LayerType::LinearAttention, LayerType::FullAttention],
+        linear_attention: Some(LinearAttention {
+            key_heads: 2,
+            value_heads: 4,
+            key_dim: 35,
+            value_dim: 70,
+            conv_kernel: 4,
+        }),
+        seq_len: 130,
+        qk_norm: true,
+        rotary_dim: Some(6),
+        ..softmax_sizes()
+    }
+}
+
+/// Gemma 4, with a cap that some logits come near.
+fn sandwich_sizes() -> ModelConfig {
+    ModelConfig {
+        family: Some(Family::Gemma4),
+        layer_types: vec![LayerType::SlidingAttention, LayerType::FullAttention],
+        sliding_window: Some(11),
+        full_attention: Some(FullAttention {
+            head_dim: 40,
+            kv_heads: 1,
+            rope_theta: 300.0,
+            rotary_dim: 10,
+            values_are_keys: true,
+        }),
+        qk_norm: true,
+        logit_softcap: Some(2.0),
+        // The norm of the rig's only expert would otherwise cancel its gate.
+        norm_eps: 0.05,
+        ..softmax_sizes()
+    }
+}
+
 pub(crate) fn job<'a>(
     model: &'a ModelConfig,
     vocab: usize,
@@ -366,6 +420,9 @@ fn every_path_gives_the_same_bits_whatever_the_scratch_held() {
         (every_option(), VOCAB),
         (latent_sizes(Some(25)), VOCAB),
         (scaled_sizes(), VOCAB),
+        (windowed_sizes(), VOCAB),
+        (linear_sizes(), VOCAB),
+        (sandwich_sizes(), VOCAB),
         (softmax_sizes(), VOCAB),
         (ModelConfig { top_k: 1, ..softmax_sizes() }, VOCAB),
         (long_sizes(), 2001),
@@ -393,6 +450,9 @@ fn threads_that_share_every_loop_change_no_bit() {
         (ModelConfig { layers: 3, seq_len: 400, ..every_option() }, Int16, true),
         (ModelConfig { seq_len: 300, ..scaled_sizes() }, Bf16, false),
         (latent_sizes(Some(25)), F32, false),
+        (linear_sizes(), Int16, false),
+        (ModelConfig { seq_len: 300, ..sandwich_sizes() }, Int16, false),
+        (ModelConfig { seq_len: 400, sliding_window: Some(270), ..windowed_sizes() }, Int16, true),
     ] {
         let step = || Rig { recompute, ..Rig::new(&config, precision) }.step();
         let shared = || {
@@ -411,6 +471,9 @@ fn neither_recomputing_nor_the_runs_of_routing_change_a_bit() {
         (odd_sizes(), F32),
         (every_option(), Int16),
         (latent_sizes(None), Int16),
+        (windowed_sizes(), Int16),
+        (linear_sizes(), Int16),
+        (sandwich_sizes(), Int16),
     ] {
         let rig = || Rig::new(&config, precision);
         assert!(rig().step() == Rig { recompute: true, ..rig() }.step());
@@ -442,6 +505,15 @@ fn every_tensors_gradient_is_the_slope_of_the_loss() {
         (latent_sizes(None), VOCAB, false),
         (latent_sizes(Some(25)), VOCAB, false),
         (scaled_sizes(), VOCAB, false),
+        (windowed_sizes(), VOCAB, true),
+        (linear_sizes(), VOCAB, false),
+        (sandwich_sizes(), VOCAB, true),
+        (
+            ModelConfig { family: Some(Family::Qwen35Moe), document_mask: true, ..linear_sizes() },
+            VOCAB,
+            false,
+        ),
+        (ModelConfig { seq_len: 150, ..windowed_sizes() }, VOCAB, false),
         // The head takes these in one band of tokens, and in several.
         (long_sizes(), 2001, false),
         (long_sizes(), 700, false),
@@ -451,8 +523,10 @@ fn every_tensors_gradient_is_the_slope_of_the_loss() {
         let (outcome, layout) = (rig.step(), ModelLayout::new(&config, vocab));
         for (vector, layout) in layout.stages.iter().chain([&layout.expert]).enumerate() {
             let (original, gradient) = (rig.vectors[vector].clone(), outcome.gradient(vector));
-            for Tensor { name, range, .. } in
-                layout.tensors().iter().filter(|it| !it.range.is_empty() && it.role != Role::RouterInput)
+            for Tensor { name, range, .. } in layout
+                .tensors()
+                .iter()
+                .filter(|it| !it.range.is_empty() && !matches!(it.role, Role::RouterInput | Role::Constant))
             {
                 let norm = gradient[range.clone()].iter().map(|value| value * value).sum::<f32>().sqrt();
                 let [before, after] = [-0.01, 0.01].map(|distance| {
@@ -578,6 +652,10 @@ fn expert_chunks_that_go_together_or_keep_their_gate_and_up_values_change_no_bit
     let (config, optimizer) = (ModelConfig { expert_width: 150, ..odd_sizes() }, OptimizerConfig::default());
     let job = NativeJob { backward_factors: IntegerFactors::Int7, ..job(&config, VOCAB, Int16, &optimizer) };
     compare_calls_to_an_expert(job);
+    compare_calls_to_an_expert(NativeJob {
+        model: &ModelConfig { expert_width: 150, ..windowed_sizes() },
+        ..job
+    });
     compare_calls_to_an_expert(NativeJob { lora: Some(&LoraConfig::default()), ..job });
 }
 
@@ -619,7 +697,11 @@ fn compare_calls_to_an_expert(job: NativeJob) {
 
 #[test]
 fn a_later_token_does_not_touch_an_earlier_one() {
-    for (config, positions) in [(odd_sizes(), (1..45).step_by(1)), (long_sizes(), (1..300).step_by(21))] {
+    for (config, positions) in [
+        (odd_sizes(), (1..45).step_by(1)),
+        (long_sizes(), (1..300).step_by(21)),
+        (linear_sizes(), (2..130).step_by(21)),
+    ] {
         let mut rig = Rig::with(&config, VOCAB, 1, Int16, Path::chosen());
         let mut before = rig.step().logits;
         for position in positions.rev() {
@@ -676,7 +758,14 @@ fn the_optimizer_knows_the_size_of_a_steady_gradient() {
 
 #[test]
 fn a_changed_parameter_changes_the_checksum() {
-    for config in [odd_sizes(), every_option(), latent_sizes(Some(25))] {
+    for config in [
+        odd_sizes(),
+        every_option(),
+        latent_sizes(Some(25)),
+        windowed_sizes(),
+        linear_sizes(),
+        sandwich_sizes(),
+    ] {
         check_checksums(&config, Directions::Both);
         check_checksums(&config, Directions::Neither);
     }
@@ -689,7 +778,9 @@ fn check_checksums(config: &ModelConfig, kept: Directions) {
         _ => rig.stage(vector).checksum(),
     };
     for (vector, layout) in layout.stages.iter().chain([&layout.expert]).enumerate() {
-        for tensor in layout.tensors() {
+        for tensor in
+            layout.tensors().iter().filter(|it| !it.range.is_empty() && it.role != Role::RouterInput)
+        {
             let before = checksum(&rig, vector);
             assert_eq!(before, checksum(&rig, vector));
             rig.vectors[vector][tensor.range.end - 1] += 1.0;
@@ -700,8 +791,10 @@ fn check_checksums(config: &ModelConfig, kept: Directions) {
 
 #[test]
 fn a_document_does_not_see_the_one_before_it() {
-    for document_mask in [true, false] {
-        let config = ModelConfig { document_mask, ..every_option() };
+    for (document_mask, config) in
+        [true, false].into_iter().flat_map(|it| [(it, every_option()), (it, linear_sizes())])
+    {
+        let config = ModelConfig { document_mask, ..config };
         let mut rig = Rig::with(&config, VOCAB, 1, Int16, Path::chosen());
         let before = rig.step().logits;
         rig.inputs_t[18] += 1;

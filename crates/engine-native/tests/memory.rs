@@ -53,6 +53,7 @@ fn pass_second_layer(job: NativeJob, path: Path) {
     pass.put_hidden(rows_td.clone()).unwrap();
     pass.forward(&stages, 1).unwrap();
     pass.set_choices(&vec![0; halves_tk.len()], &halves_tk).unwrap();
+    pass.add_moe_output(&rows_td).unwrap();
     let moe = MoeGradient { d_inputs_td: &rows_td, d_gates_tk: &halves_tk, aux_e: None, bias_e: None };
     pass.backward(&stages, 1, moe, &mut UnitGradient::discarded()).unwrap();
 }
@@ -76,7 +77,15 @@ fn expected_over_held(job: NativeJob, path: Path) -> [f64; 2] {
 #[test]
 fn a_token_chunk_and_a_thread_hold_what_the_planner_expects() {
     let plain = ModelConfig { layers: 3, hidden: 512, heads: 4, seq_len: 2048, ..ModelConfig::default() };
+    let of_family = |family, layer_type| {
+        let layer_types = vec![layer_type; 3];
+        let mut model = ModelConfig { family: Some(family), layer_types, ..plain.clone() };
+        model.fill_in_family(&|_| false);
+        model
+    };
     for model in [
+        of_family(Family::Qwen3Next, LayerType::LinearAttention),
+        of_family(Family::Gemma4, LayerType::SlidingAttention),
         ModelConfig { family: Some(Family::Olmoe), qk_norm: true, seq_len: 4096, ..plain.clone() },
         ModelConfig { hidden: 64, heads: 2, expert_width: 16, seq_len: 8192, ..plain.clone() },
         ModelConfig { kv_heads: Some(1), shared_experts: 3, ..plain.clone() },
@@ -84,7 +93,7 @@ fn a_token_chunk_and_a_thread_hold_what_the_planner_expects() {
             family: Some(Family::DeepseekV3),
             rotary_dim: Some(32),
             kv_lora_rank: Some(128),
-            ..plain
+            ..plain.clone()
         },
     ] {
         let (precision, backward_factors, head_samples, optimizer) = Default::default();

@@ -218,6 +218,30 @@ fn no_wrong_instruction_passes_with_latent_attention_and_adapters() {
 }
 
 #[test]
+fn no_wrong_instruction_passes_with_sinks_a_window_and_clamped_experts() {
+    let mut model = ModelConfig { family: Some(Family::GptOss), sliding_window: Some(2), ..small() };
+    model.fill_in_family(&|_| false);
+    check(job(&model, Precision::Int16, &OptimizerConfig::default()));
+}
+
+#[test]
+fn no_wrong_instruction_passes_with_linear_or_gated_attention() {
+    for layer_type in [LayerType::LinearAttention, LayerType::FullAttention] {
+        let mut model =
+            ModelConfig { family: Some(Family::Qwen3Next), layer_types: vec![layer_type], ..small() };
+        model.fill_in_family(&|_| false);
+        check(job(&model, Precision::Int16, &OptimizerConfig::default()));
+    }
+}
+
+#[test]
+fn no_wrong_instruction_passes_with_sandwich_norms_and_capped_logits() {
+    let mut model = ModelConfig { family: Some(Family::Gemma4), logit_softcap: Some(2.0), ..small() };
+    model.fill_in_family(&|_| false);
+    check(job(&model, Precision::Int16, &OptimizerConfig::default()));
+}
+
+#[test]
 fn no_wrong_instruction_passes_with_bytes_and_a_sampled_head() {
     let (model, optimizer) = (ModelConfig { expert_width: 72, ..small() }, OptimizerConfig::default());
     let plain = job(&model, Precision::Int16, &optimizer);

@@ -51,7 +51,7 @@ pub struct TensorFile {
     job: Job,
     chunks: Chunks,
     dtype: ExportDtype,
-    /// Only if the job has adapters.
+    /// Only for the built-in model.
     layout: Option<ModelLayout>,
     has_only_adapters: bool,
 }
@@ -59,7 +59,7 @@ pub struct TensorFile {
 impl TensorFile {
     /// The whole model, into which any adapters are merged.
     pub fn of_model(job: &Job, dtype: ExportDtype) -> Self {
-        let layout = job.spec.lora.is_some().then(|| job.native().layout());
+        let layout = job.spec.model.code.is_none().then(|| job.native().layout());
         Self { job: job.clone(), chunks: Chunks::of(job), dtype, layout, has_only_adapters: false }
     }
 
@@ -123,7 +123,9 @@ impl TensorFile {
 
     /// The chunks of the adapters that a piece needs. Neighbouring pieces often need the same.
     pub fn adapters_of(&self, piece: u32) -> Vec<u32> {
-        let Some(layout) = &self.layout else { return Vec::new() };
+        let Some(layout) = self.layout.as_ref().filter(|_| self.job.spec.lora.is_some()) else {
+            return Vec::new();
+        };
         let among = match self.chunks.get(piece) {
             _ if self.has_only_adapters && piece >= self.buckets() => 0..0,
             _ if self.has_only_adapters => self.chunks.of_bucket(Bucket::at(piece as usize)),
@@ -172,13 +174,13 @@ impl TensorFile {
     }
 
     fn merged(&self, chunk: u32, mut weights: Vec<f32>, mut adapters: &[f32]) -> Vec<f32> {
-        let Some((vector, place)) = self.layout.as_ref().map(|it| it.place_of(self.chunks.id(chunk))) else {
-            return weights;
-        };
+        let Some(layout) = &self.layout else { return weights };
+        let (vector, place) = layout.place_of(self.chunks.id(chunk));
         for adapter in vector.adapters() {
             let values = adapters.split_off(..adapter.values.len()).expect("the caller has read them all");
             adapter.add_to_run(values, place.start, &mut weights);
         }
+        layout.publish(self.chunks.id(chunk), &mut weights);
         weights
     }
 

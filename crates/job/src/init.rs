@@ -22,7 +22,7 @@ use crate::earlier_exports::ExportChanges;
 use crate::{Job, JobError, JobSpec, init_tokenizer};
 
 const HEAD: &str = "lm_head.weight";
-const EMBEDDING: &str = "model.embed_tokens.weight";
+const EMBEDDING: &str = ".embed_tokens.weight";
 
 /// Where a job's initial weights and biases come from.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -209,6 +209,7 @@ impl InitConfig {
         let lora =
             spec.lora.as_ref().ok_or_else(|| JobError::key("init.adapter", "needs [lora]; add that"))?;
         let layout = ModelLayout::new(&spec.model, vocab).for_training(&spec.model, Some(lora), false);
+        let folder = folder.into_names_of(&layout);
         folder.check_fits(lora, &layout, spec.model.experts).map_err(JobError::Adapter)?;
         Ok(Some((folder, layout)))
     }
@@ -286,7 +287,9 @@ impl InitConfig {
             None => {
                 let mut used: BTreeSet<_> = tensors.into_iter().map(|(name, _)| name).collect();
                 // Some programs save a tied matrix under both its names.
-                if folder.has(HEAD) && folder.checksum(HEAD)? == folder.checksum(EMBEDDING)? {
+                let embedding =
+                    used.iter().find(|name| name.ends_with(EMBEDDING)).expect("every model has one");
+                if folder.has(HEAD) && folder.checksum(HEAD)? == folder.checksum(embedding)? {
                     used.insert(HEAD.into());
                 }
                 folder.check_has_only(&used)?;

@@ -151,7 +151,7 @@ impl JobSpec {
             || self.init.as_ref().is_some_and(|init| init.adapter.is_some())
             || self.base.as_ref().is_some_and(BaseModel::has_side_files)
             || self.base.iter().flat_map(|base| &base.adapted).any(|it| it.rope_scaling.is_some())
-            || self.model.family == Some(Family::Glm4MoeLite);
+            || self.model.family.is_some_and(|family| family >= Family::Glm4MoeLite);
         let of_keys = has_keys_of_protocol_16.then_some(16).or(self.has_keys_of_protocol_15().then_some(15));
         of_keys.max(self.rules.protocol_needed().filter(|&protocol| protocol > 14))
     }

@@ -102,6 +102,7 @@ impl Import {
                     sum +=
                         self.folder.read(&part.name, &part.shape, part.first, &mut weights[part.in_chunk])?;
                 }
+                layout.unpublish(chunk, weights);
                 if let Some(adapter) = &self.adapter {
                     sum += adapter
                         .read(layout, self.model.experts, chunk, weights)

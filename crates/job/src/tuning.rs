@@ -33,8 +33,8 @@ impl JobSpec {
         let mut needed = None;
         for (name, shape) in layout.weights(&self.model, vocab) {
             if folder.is_finer_than_bf16(&name, &shape, usize::MAX)? {
-                match layout.routers().find(|router| router.name == name) {
-                    Some(router) if router.is_frozen => needed = Some(FrozenInF32::Routers),
+                match layout.sensitive_tensors().find(|it| it.name == name) {
+                    Some(tensor) if tensor.is_frozen => needed = Some(FrozenInF32::Routers),
                     Some(_) => {}
                     None => return Ok(self.lora.is_some().then_some(FrozenInF32::All)),
                 }
@@ -115,7 +115,8 @@ impl Job {
         let folder = init.open(&self.spec, self.vocab, &self.opener(roots)).ok()?;
         let layout = self.native().layout();
         let is_rounded = |(name, shape): &(String, Vec<usize>)| {
-            let is_kept = in_f32 == FrozenInF32::Routers && layout.routers().any(|it| it.name == *name);
+            let is_kept =
+                in_f32 == FrozenInF32::Routers && layout.sensitive_tensors().any(|it| it.name == *name);
             let is_of_a_later_expert = name.contains(".experts.") && !name.contains(".experts.0.");
             !is_kept
                 && !is_of_a_later_expert

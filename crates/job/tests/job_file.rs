@@ -518,6 +518,9 @@ fn a_family_sets_what_it_needs_and_refuses_what_its_class_lacks() {
     assert_eq!(job(&["model.family=glm4_moe"]).fingerprint(), job(&["model.gate=sigmoid"]).fingerprint());
     assert_ne!(job(&["model.family=mixtral"]).fingerprint(), job(&[]).fingerprint());
     assert!(job(&["model.family=olmoe"]).spec.model.qk_norm);
+    for family in trimtab_model::Family::ALL {
+        assert_eq!(job(&[&format!("model.family={}", family.name())]).spec.model.family(), family);
+    }
     for (family, key, value) in [
         ("mixtral", "model.gate", "sigmoid"),
         ("mixtral", "model.normalize_gates", "false"),
@@ -526,6 +529,26 @@ fn a_family_sets_what_it_needs_and_refuses_what_its_class_lacks() {
         ("qwen3_moe", "model.shared_experts", "1"),
         ("olmoe", "model.expert_groups", "2"),
         ("granitemoe", "model.attention_bias", "true"),
+        ("mixtral", "model.sliding_window", "8"),
+        ("mixtral", "model.layer_types", "['full_attention', 'full_attention']"),
+        ("mixtral", "model.swiglu_limit", "7"),
+        ("gpt_oss", "model.layer_types", "['sliding_attention']"),
+        ("gpt_oss", "model.sliding_window", "0"),
+        ("gpt_oss", "model.shared_experts", "1"),
+        ("qwen3_next", "model.logit_softcap", "30"),
+        (
+            "qwen3_next",
+            "model.linear_attention",
+            "{ key_heads = 2, value_heads = 3, key_dim = 8, value_dim = 8, conv_kernel = 4 }",
+        ),
+        ("qwen3_5_moe", "model.dense_layers", "1"),
+        ("gemma4", "model.embedding_multiplier", "1"),
+        ("gemma4", "model.rope_scaling", "{ rope_type = 'linear', factor = 2 }"),
+        (
+            "gemma4",
+            "model.full_attention",
+            "{ head_dim = 8, kv_heads = 0, rope_theta = 9, rotary_dim = 2, values_are_keys = true }",
+        ),
         ("glm4_moe", "model.kv_lora_rank", "8"),
         ("glm4_moe", "model.expert_groups", "3"),
         ("deepseek_v3", "model.kv_heads", "1"),

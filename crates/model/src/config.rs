@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
-use crate::{Family, FrozenInF32, RopeScaling, SCALE_BLOCK};
+use crate::{Family, FrozenInF32, FullAttention, LayerType, LinearAttention, RopeScaling, SCALE_BLOCK};
 use serde::{Deserialize, Serialize};
 
 /// A key of the job file whose value cannot be used.
@@ -43,6 +43,8 @@ pub struct ModelConfig {
     // are none by default, since each adds work for every token. Add them to match a published model. No journal entry
     // weighs them; journal/decisions/arithmetic/reproducible-arithmetic.md checks their arithmetic.
     pub shared_experts: usize,
+    /// Their inner width together, if it is not that of so many routed experts.
+    pub shared_width: Option<usize>,
     /// How the router's logits become scores.
     pub gate: Gate,
     /// The architecture, if it is not the usual one for `gate`.
@@ -71,6 +73,17 @@ pub struct ModelConfig {
     // gates, and so that earlier jobs keep their results. Turn it on to match such a model. See
     // journal/decisions/models/published-models-and-muon.md.
     pub attention_bias: bool,
+    /// How each layer attends. Without any, all have full attention.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub layer_types: Vec<LayerType>,
+    /// The tokens that sliding attention sees.
+    pub sliding_window: Option<usize>,
+    /// What sets the layers with full attention apart from the others.
+    pub full_attention: Option<FullAttention>,
+    /// The sizes of linear attention.
+    pub linear_attention: Option<LinearAttention>,
+    /// Where gpt-oss's SwiGLU clamps its gate and up values.
+    pub swiglu_limit: Option<f64>,
     /// The base of RoPE's frequencies.
     pub rope_theta: f64,
     /// How RoPE is stretched over a longer context.
@@ -102,6 +115,8 @@ pub struct ModelConfig {
     pub residual_multiplier: f64,
     /// Divides the logits.
     pub logits_scaling: f64,
+    /// Each logit becomes `cap * tanh(logit / cap)`.
+    pub logit_softcap: Option<f64>,
     /// Multiplies the routed experts' gates.
     pub routed_scaling_factor: f64,
     /// Trains as if the routed experts' gates were multiplied by this. The factor is kept in their `down_proj`, which
@@ -167,6 +182,22 @@ impl Gate {
     }
 }
 
+/// What an expert or an MLP makes of its gate and up values.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Activation {
+    /// `silu(gate) * up`.
+    Silu,
+    /// `gate * sigmoid(1.702 * gate) * (up + 1)`, once `gate` is at most this limit and `up` is within it.
+    Clamped(f32),
+    /// `gelu(gate) * up`, in the approximation with tanh.
+    Gelu,
+}
+
+impl Activation {
+    /// With this factor, a sigmoid is close to the normal distribution's integral.
+    pub const CLAMPED_GAIN: f64 = 1.702;
+}
+
 impl Default for ModelConfig {
     fn default() -> Self {
         Self {
@@ -188,6 +219,13 @@ impl Default for ModelConfig {
             q_lora_rank: None,
             qk_norm: false,
             attention_bias: false,
+            layer_types: Vec::new(),
+            sliding_window: None,
+            full_attention: None,
+            logit_softcap: None,
+            linear_attention: None,
+            shared_width: None,
+            swiglu_limit: None,
             rope_theta: 10_000.0,
             rope_scaling: None,
             rope_interleave: None,
@@ -231,6 +269,7 @@ impl ModelConfig {
             ("model.top_k", top_k, 1, 64),
             ("model.expert_width", self.expert_width, 1, 1 << 17),
             ("model.shared_experts", self.shared_experts, 0, 64),
+            ("model.shared_width", self.shared_width.unwrap_or(1), 1, 1 << 17),
             ("model.kv_heads", self.kv_heads(), 1, heads),
             ("model.head_dim", self.head_dim.unwrap_or(2), 2, (1 << 16) / heads.max(1)),
             ("model.value_head_dim", self.value_head_dim.unwrap_or(1), 1, (1 << 16) / heads.max(1)),
@@ -302,6 +341,8 @@ impl ModelConfig {
             ("model.attention_multiplier", self.attention_multiplier.unwrap_or(1.0), "0.125"),
             ("model.residual_multiplier", self.residual_multiplier, "0.22"),
             ("model.logits_scaling", self.logits_scaling, "6"),
+            ("model.swiglu_limit", self.swiglu_limit.unwrap_or(1.0), "7"),
+            ("model.logit_softcap", self.logit_softcap.unwrap_or(1.0), "30"),
         ] {
             require(
                 value > 0.0 && value.is_finite(),
@@ -314,6 +355,7 @@ impl ModelConfig {
             "model.rope_scaling",
             "is out of range: give it a factor of 1 or more, other numbers above 0, and a low_freq_factor below its high_freq_factor".into(),
         )?;
+        self.check_layer_types()?;
         self.freeze_patterns()?;
         self.check_family()
     }
@@ -328,6 +370,7 @@ impl ModelConfig {
         if layers.has_latent_attention {
             self.kv_lora_rank.get_or_insert(self.hidden.div_ceil(4));
         }
+        (layers.fill_in)(self, is_named);
     }
 
     /// Softmax trains better, but its usual family has no heads of odd width, and lacks some keys.
@@ -358,6 +401,48 @@ impl ModelConfig {
     /// Whether the routers take over the controller's bias as they train, because the family's class has no place for it.
     pub fn absorbs_bias(&self) -> bool {
         self.family().class().tensors.bias.is_none()
+    }
+
+    /// Whether the routers, the routed experts and, with `attention_bias`, attention's output have biases.
+    pub fn has_biases_throughout(&self) -> bool {
+        self.family().class().layers.has_biases_throughout
+    }
+
+    /// Whether an RMSNorm multiplies by one more than its weight. That of linear attention never does.
+    pub fn norms_add_one(&self) -> bool {
+        self.family().class().layers.norms_add_one
+    }
+
+    /// Whether its layers are [Gemma's](crate::SandwichOffsets), which also norm attention's values.
+    pub fn has_sandwich_norms(&self) -> bool {
+        self.family().class().layers.has_sandwich_norms
+    }
+
+    /// Whether the shared experts' output, and each result of softmax attention, is multiplied by a sigmoid.
+    pub fn has_sigmoid_gates(&self) -> bool {
+        self.family().class().layers.has_sigmoid_gates
+    }
+
+    /// Whether the query projection of [one type of layer](Self::of_type) also gives the logits of such gates, head by head.
+    pub fn gates_results(&self) -> bool {
+        self.has_sigmoid_gates() && self.linear_attention.is_none()
+    }
+
+    /// The outputs of the query, key and value projections of such a layer. One that it lacks has none.
+    pub fn projected_widths(&self) -> [usize; 3] {
+        match self.qkv_widths() {
+            [fields, ..] if self.linear_attention.is_some() => [fields, 0, 0],
+            [queries, keys, _] if self.full_attention.is_some_and(|it| it.values_are_keys) => {
+                [queries, keys, 0]
+            }
+            [queries, keys, values] => [queries * (1 + usize::from(self.gates_results())), keys, values],
+        }
+    }
+
+    /// That of the experts and the MLPs.
+    pub fn activation(&self) -> Activation {
+        let usual = if self.family().class().layers.has_gelu { Activation::Gelu } else { Activation::Silu };
+        self.swiglu_limit.map_or(usual, |limit| Activation::Clamped(limit as f32))
     }
 
     /// Whether each router has a [`Role::RouterInput`](crate::Role::RouterInput), and so is one checkpoint chunk.
@@ -469,8 +554,13 @@ impl ModelConfig {
         }
     }
 
+    /// Inner width of a layer's shared experts together.
+    pub fn shared_width(&self) -> usize {
+        self.shared_width.unwrap_or(self.shared_experts * self.expert_width)
+    }
+
     /// Inner width of what every token passes through in `layer`: its MLP, or its shared experts as one wide expert.
     pub fn mlp_width(&self, layer: usize) -> usize {
-        if layer < self.dense_layers { self.dense_width() } else { self.shared_experts * self.expert_width }
+        if layer < self.dense_layers { self.dense_width() } else { self.shared_width() }
     }
 }

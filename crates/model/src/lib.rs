@@ -20,7 +20,9 @@ mod engine;
 mod families;
 mod gradient;
 pub mod hugging_face;
+mod layer_types;
 mod layout;
+mod linear_attention;
 mod lora;
 mod metrics;
 mod native;
@@ -34,7 +36,7 @@ pub mod torch;
 pub mod weights;
 mod worker_time;
 
-pub use config::{ConfigError, Gate, ModelConfig};
+pub use config::{Activation, ConfigError, Gate, ModelConfig};
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
 pub use engine::{
     EVALUATION_UNIT, Engine, EngineError, Examples, ExpertUnits, IGNORED_TARGET, InPieces, MoeGradient,
@@ -45,10 +47,12 @@ pub use gradient::{
     Addition, Allowance, Aside, ChunkGradient, Claim, GradientSums, Postponed, SCALE_BLOCK,
     SuspendedGradient, UnitGradient, comparable_bits,
 };
+pub use layer_types::{FullAttention, LayerType};
 pub use layout::{
-    BottleneckOffsets, ExpansionOffsets, FrozenInF32, LayerOffsets, Layout, ModelLayout, ProjectionOffsets,
-    QkvOffsets, Role, Tensor, TensorPart,
+    BottleneckOffsets, DeltaNetOffsets, ExpansionOffsets, FrozenInF32, LayerOffsets, Layout, ModelLayout,
+    ProjectionOffsets, QkvOffsets, Role, SandwichOffsets, Tensor, TensorPart,
 };
+pub use linear_attention::{FieldProjection, LinearAttention};
 pub use lora::{Adapter, LoraConfig};
 pub use metrics::{METRICS_MAX, MetricSums};
 pub use native::{

@@ -64,9 +64,9 @@ impl LoraConfig {
     /// Whether the tensor of this name is trained whole. An embedding that `is_tied` is the head too.
     pub(crate) fn saves(&self, tensor: &str, is_tied: bool) -> bool {
         let names = |module: &str| self.modules_to_save.iter().any(|it| it == module);
-        match tensor {
-            "model.embed_tokens.weight" => names(EMBEDDING) || is_tied && names(HEAD),
-            "lm_head.weight" => names(HEAD),
+        match tensor.rsplit('.').nth(1) {
+            Some(EMBEDDING) => names(EMBEDDING) || is_tied && names(HEAD),
+            Some(HEAD) => names(HEAD),
             _ => false,
         }
     }

@@ -7,6 +7,7 @@ use trimtab_numerics::{
     SparseMatrix,
 };
 
+use crate::scratch::heads_bytes;
 use crate::{
     ChunkSize, FrozenInF32, Layout, LoraConfig, ModelConfig, ModelDescription, ModelLayout, OptimizerConfig,
     OptimizerKind, Role, Stage, Tensor,
@@ -123,10 +124,9 @@ impl NativeJob<'_> {
 
     /// The model's shape and costs. It is the same on every processor.
     pub fn description(&self) -> ModelDescription {
-        let ModelConfig { hidden, seq_len, experts, top_k, dense_layers, .. } = *self.model;
+        let ModelConfig { hidden, experts, top_k, dense_layers, .. } = *self.model;
         let (layout, vocab, moe_layers) =
             (self.layout(), self.model.padded_vocab(self.vocab), self.model.moe_layers());
-        let (query_width, result_width) = (self.model.qkv_widths()[0], self.model.result_width());
         // No path packs weights less tightly than the portable one.
         let products = Products { path: Path::PORTABLE, rounding: self.precision.rounding() };
         // A matrix is packed once for each direction.
@@ -140,28 +140,40 @@ impl NativeJob<'_> {
             _ if range.is_empty() => 0,
             Role::Projection | Role::ExpertOutput => linear_bytes([products, backward], shape[0], shape[1]),
             Role::Router => linear_bytes([products; 2], experts, hidden) + experts * row_bytes,
-            Role::Norm | Role::Bias | Role::AdapterA | Role::AdapterB => range.len() * F32_BYTES,
+            Role::Norm
+            | Role::CenteredNorm
+            | Role::RouterNorm
+            | Role::Constant
+            | Role::Filter
+            | Role::Bias
+            | Role::AdapterA
+            | Role::AdapterB => range.len() * F32_BYTES,
             Role::Vocabulary | Role::RouterInput => 0,
         };
         let expert_tensor_bytes = |tensor: &Tensor| match tensor.role {
             Role::Projection => linear_bytes([gate_and_up, backward], tensor.shape[0], tensor.shape[1]),
             _ => tensor_bytes(tensor),
         };
-        // A query meets half of the keys and half of the values, on average.
-        let attention_macs = seq_len * (query_width + result_width) / 2;
         let backward_words =
             if self.samples_head() { WORDS_PER_SAMPLE_MIN * self.head_samples } else { vocab };
         let is_head_frozen = layout.stages[layout.head.0].is_frozen_at(layout.head.1);
         let head_words = (vocab + (products_with(is_head_frozen) - 1) * backward_words) / PRODUCTS_BOTH_WAYS;
-        let choice_bytes = top_k * (size_of::<u32>() + F32_BYTES);
-        let saved_layer_bytes = 2 * SavedMatrix::row_bytes(self.precision, hidden)
-            + saved_attention_bytes_per_token(self.model, self.precision);
-        let layer_scratch_bytes = self.layer_scratch_bytes_per_token(dense_layers);
+        // The outputs of a sandwich's MLP and experts wait with the choices, whether or not the rest is recomputed.
+        let outputs = if self.model.has_sandwich_norms() { 2 } else { 0 };
+        let choice_bytes =
+            top_k * (size_of::<u32>() + F32_BYTES) + outputs * SavedMatrix::row_bytes(self.precision, hidden);
+        let saved_layer_bytes = |layer| {
+            2 * SavedMatrix::row_bytes(self.precision, hidden)
+                + saved_attention_bytes_per_token(&self.model.of_layer(layer), self.precision)
+        };
         let head_weights_bytes = linear_bytes([products; 2], vocab, hidden);
         let stage = |stage: usize| {
             let is_head = stage == moe_layers;
-            let layers = if stage == 0 { dense_layers + 1 } else { usize::from(!is_head) };
-            let other_macs = layers * attention_macs + if is_head { hidden * head_words } else { 0 };
+            let first = if stage == 0 { 0 } else { dense_layers + stage };
+            let layers = || first..dense_layers + stage + usize::from(!is_head);
+            let other_macs = layers().map(|it| attention_macs(&self.model.of_layer(it))).sum::<usize>()
+                + if is_head { hidden * head_words } else { 0 };
+            let saved_bytes: usize = layers().map(saved_layer_bytes).sum();
             let size = |chunk: &std::ops::Range<usize>| match layout.stages[stage].tensor_at(chunk.start) {
                 tensor if tensor.is_frozen => ChunkSize::frozen(chunk.len(), tensor.is_frozen_in_f32),
                 _ => chunk_size(chunk.len()),
@@ -170,8 +182,7 @@ impl NativeJob<'_> {
                 + if stage == layout.head.0 { head_weights_bytes } else { 0 };
             let [scratch_bytes_per_token, scratch_bytes] = match stage {
                 _ if is_head => [0, head_scratch_bytes(self, vocab, hidden, is_head_frozen)],
-                0 => [self.layer_scratch_bytes_per_token(0).max(layer_scratch_bytes), 0],
-                _ => [layer_scratch_bytes, 0],
+                _ => [layers().map(|it| self.layer_scratch_bytes_per_token(it)).max().unwrap_or(0), 0],
             };
             let [choice_bytes, shared_bytes] =
                 if is_head { [0, 0] } else { [choice_bytes, self.kept_shared_bytes_per_token()] };
@@ -179,8 +190,8 @@ impl NativeJob<'_> {
                 chunks: layout.chunks[stage].iter().map(size).collect(),
                 weights_bytes: weights_bytes as u64,
                 macs_per_token: (matrix_macs(&layout.stages[stage]) + PRODUCTS_BOTH_WAYS * other_macs) as u64,
-                activation_bytes_per_token: (choice_bytes + shared_bytes + layers * saved_layer_bytes) as u64,
-                recomputed_activation_bytes_per_token: (choice_bytes + layers * row_bytes) as u64,
+                activation_bytes_per_token: (choice_bytes + shared_bytes + saved_bytes) as u64,
+                recomputed_activation_bytes_per_token: (choice_bytes + layers().len() * row_bytes) as u64,
                 scratch_bytes_per_token: scratch_bytes_per_token as u64,
                 scratch_bytes: scratch_bytes as u64,
             }
@@ -204,7 +215,7 @@ impl NativeJob<'_> {
             expert_weights_bytes: layout.expert_of(0).tensors().iter().map(expert_tensor_bytes).sum::<usize>()
                 as u64,
             expert_macs_per_row: (expert_macs / moe_layers) as u64,
-            live_bytes_per_token: 2 * row_bytes as u64,
+            live_bytes_per_token: ((2 + outputs / 2) * row_bytes) as u64,
             thread_scratch_bytes: self.thread_scratch_bytes() as u64,
         }
     }
@@ -240,13 +251,21 @@ fn head_scratch_bytes(job: &NativeJob, vocab: usize, hidden: usize, is_frozen: b
         + backward_bytes
 }
 
-/// Queries, keys, values and results, two numbers of each head's softmax, and the start of the token's document.
+/// For one token in the forward pass of [one type of layer](ModelConfig::of_type), beside its projections.
+fn attention_macs(config: &ModelConfig) -> usize {
+    if let Some(linear) = config.linear_attention {
+        return linear.macs();
+    }
+    // Without a window, a query meets half of the keys and half of the values, on average.
+    let (seq_len, window) = (config.seq_len, config.sliding_window.unwrap_or(usize::MAX).min(config.seq_len));
+    (2 * window - window * window / seq_len) * (config.qkv_widths()[0] + config.result_width()) / 2
+}
+
+/// What the heads have, two numbers of each one's softmax or else their states, and the start of the token's document.
 fn saved_attention_bytes_per_token(config: &ModelConfig, precision: Precision) -> usize {
-    let [key_bytes, value_bytes] =
-        [config.head_dim(), config.value_head_dim()].map(|width| SavedMatrix::row_bytes(precision, width));
-    (config.heads + config.kv_heads()) * (key_bytes + value_bytes)
-        + config.heads * 2 * F32_BYTES
-        + if config.document_mask { size_of::<u32>() } else { 0 }
+    heads_bytes(config, precision)
+        + config.linear_attention.map_or(config.heads * 2 * F32_BYTES, |it| it.saved_bytes(config.seq_len))
+        + if config.document_mask || config.sliding_window.is_some() { size_of::<u32>() } else { 0 }
 }
 
 #[cfg(test)]

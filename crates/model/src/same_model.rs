@@ -12,7 +12,8 @@ const DEFINING_KEYS: &str = "
     model.rope_scaling model.rope_interleave model.experts model.top_k model.expert_width model.shared_experts
     model.expert_groups model.top_groups model.normalize_gates model.routed_scaling_factor model.dense_layers
     model.dense_width model.tie_embeddings model.norm_eps model.embedding_multiplier model.attention_multiplier
-    model.residual_multiplier model.logits_scaling";
+    model.residual_multiplier model.logits_scaling model.layer_types model.sliding_window model.swiglu_limit
+    model.linear_attention model.shared_width model.full_attention model.logit_softcap";
 
 impl ModelConfig {
     /// The same model with one spelling for each key: none where it has the value that the others imply.
@@ -29,6 +30,11 @@ impl ModelConfig {
         self.attention_multiplier.take_if(|it| *it == multiplier);
         let usual_rotary_dim = Self { rotary_dim: None, ..usual }.rotary_dim();
         self.rotary_dim.take_if(|width| *width == usual_rotary_dim);
+        if let Some(width) = self.shared_width {
+            let whole = (0..=64).find(|experts| experts * self.expert_width == width);
+            (self.shared_experts, self.shared_width) = whole.map_or((1, Some(width)), |it| (it, None));
+        }
+        self.drop_keys_of_absent_types();
         if self.expert_groups == self.top_groups {
             (self.expert_groups, self.top_groups) = (1, 1);
         }

@@ -137,7 +137,9 @@ fn logits(job: &Job, tensors: &[NamedTensor], batch: &[Sequence]) -> Result<[Nam
             Role::RouterInput => vec![0.0; part.in_chunk.len()],
             _ => named[&*part.name][part.first..][..part.in_chunk.len()].to_vec(),
         });
-        values.collect()
+        let mut values = Vec::from_iter(values);
+        layout.unpublish(chunk, &mut values);
+        values
     };
     let stages = engine.description().stages.iter().enumerate().map(|(stage, it)| {
         let values = (0..it.chunks.len()).flat_map(|index| flat(ChunkId::Dense { stage, index }));

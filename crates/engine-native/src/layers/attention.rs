@@ -3,17 +3,17 @@
 //! The projections go tile by tile of tokens, and attention itself goes head by head. Between them the activations lie
 //! in [`Heads`]. The forward pass reads them from there too, so both passes see the same rounded values.
 
-use trimtab_model::UnitGradient;
+use trimtab_model::{ModelConfig, UnitGradient};
 use trimtab_numerics::{
-    Left, Matrix, SavedMatrix, View, ViewMut, dispatch, prefetch_during_products, scale, share,
-    share_in_turns, with_room, write_twice,
+    Left, LeftView, Matrix, SavedMatrix, View, ViewMut, prefetch_during_products, share, share_in_turns,
+    with_room,
 };
 
 use super::attention_head::SavedAttention;
 use super::heads::{Heads, Part};
 use super::tile::{Tile, by_columns};
-use super::token_sums::{Columns, LEAD_TILES, MatrixSum, VectorSum};
-use super::{Carried, SavedTile, latent, qkv};
+use super::token_sums::{Columns, LEAD_TILES, MatrixSum, Terms, VectorSum};
+use super::{Carried, Sandwich, SavedTile, delta_net, latent, qkv};
 use crate::model::Model;
 use crate::weights::{LayerWeights, Projections};
 
@@ -22,6 +22,7 @@ use crate::weights::{LayerWeights, Projections};
 pub(super) struct ChunkRoom {
     qkv: qkv::ChunkRoom,
     latent: latent::ChunkRoom,
+    delta_net: delta_net::ChunkRoom,
     d_heads: Heads,
     inputs: Columns,
     d_outputs: Columns,
@@ -58,7 +59,7 @@ impl Model {
         tiles: &[(Tile, &mut [f32])],
         carried: &mut Carried,
     ) -> SavedAttention {
-        let tokens = document_starts_t.len();
+        let (model, tokens) = (self.of_layer(weights), document_starts_t.len());
         let heads = carried.keys.next_piece(self, tokens);
         share(self.projection_macs(tokens), tiles, |(tile, inputs)| {
             with_room(|room: &mut TileRoom| {
@@ -66,12 +67,30 @@ impl Model {
                 weights.attention_norm.forward(self, View::new(inputs, self.config.hidden), rows.view_mut());
                 let normed = room.left.pack(self.forward, rows.view());
                 match &weights.projections {
-                    Projections::Qkv(it) => with_room(|room| it.forward(self, normed, tile, &heads, room)),
-                    Projections::Latent(it) => with_room(|room| it.forward(self, normed, tile, &heads, room)),
+                    Projections::Qkv(it) => with_room(|room| it.forward(model, normed, tile, &heads, room)),
+                    Projections::Latent(it) => {
+                        with_room(|room| it.forward(model, normed, tile, &heads, room))
+                    }
+                    Projections::DeltaNet(it) => {
+                        with_room(|room| it.forward(model, normed, tile, &heads, room))
+                    }
                 }
             });
         });
-        self.attend(heads, document_starts_t, carried)
+        match &weights.projections {
+            Projections::DeltaNet(it) => it.mix(model, heads, document_starts_t, carried),
+            _ => model.attend(heads, document_starts_t, &weights.sinks, carried),
+        }
+    }
+
+    /// For each token of a token chunk, the position of the first key that it sees.
+    pub(super) fn first_keys(&self, heads: &Heads, document_starts_t: &[u32]) -> Vec<u32> {
+        let ModelConfig { seq_len, sliding_window, document_mask, .. } = self.config;
+        let first_key = |(&start, position): (&u32, usize)| {
+            let in_window = sliding_window.map_or(0, |window| (position + 1).saturating_sub(window));
+            (in_window as u32).max(if document_mask { start } else { 0 })
+        };
+        document_starts_t.iter().zip((heads.first_position..seq_len).cycle()).map(first_key).collect()
     }
 
     /// Projects one tile's results, and adds them to its hidden states.
@@ -91,17 +110,28 @@ impl Model {
         };
         let (input, middle) = saved.map(|it| (&mut it.input, &mut it.middle)).unzip();
         save(input, hidden_td);
-        with_room(|TileRoom { rows, left, .. }| {
-            let results = left.pack(self.forward, heads.read_all(self, Part::Result, tile, rows).view());
+        with_room(|TileRoom { rows, other_rows, left }| {
+            let results =
+                left.pack(self.forward, self.of_layer(weights).gated_results(heads, tile, rows).view());
             let mut rows = rows.shaped(tile.height(), self.config.hidden);
-            by_columns(rows.view_mut(), self.config.result_width(), &|columns, block| {
-                self.forward.multiply(results, weights.out.forward.columns(columns), block);
-            });
+            self.project_results(weights, results, rows.view_mut());
+            if let Some(sandwich) = &weights.sandwich {
+                let mut normed = other_rows.shaped(tile.height(), self.config.hidden);
+                sandwich.after_attention.forward(self, rows.view(), normed.view_mut());
+                rows = normed;
+            }
             let hidden = ViewMut::new(hidden_td, self.config.hidden);
             self.add_scaled(hidden, self.residual_factor, rows.view());
         });
         self.round_tile(hidden_td);
         save(middle, hidden_td);
+    }
+
+    fn project_results(&self, weights: &LayerWeights, results: LeftView, mut outputs: ViewMut) {
+        by_columns(outputs.view_mut(), self.of_layer(weights).config.result_width(), &|columns, block| {
+            self.forward.multiply(results, weights.out.forward.columns(columns), block);
+        });
+        self.add_bias(outputs, &weights.out_bias);
     }
 
     /// Adds to `d_hidden_td` what comes back through attention.
@@ -111,20 +141,35 @@ impl Model {
         (saved_tiles, saved, carried): (&[SavedTile], SavedAttention, &mut Carried),
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
-        ChunkRoom { qkv, latent, d_heads, inputs, d_outputs }: &mut ChunkRoom,
+        ChunkRoom { qkv, latent, delta_net, d_heads, inputs, d_outputs }: &mut ChunkRoom,
     ) {
         let (hidden, offsets) = (self.config.hidden, weights.offsets);
         let (tokens, stage) = (d_hidden_td.len() / hidden, offsets.stage);
+        let model = self.of_layer(weights);
         let (shape, macs) = (self.shape_of(tokens), self.projection_macs(tokens));
         d_heads.reshape(self, tokens);
-        inputs.for_inputs(self, shape, self.config.result_width());
+        inputs.for_inputs(self, shape, model.config.result_width());
         d_outputs.for_gradients(self, shape, hidden);
         let of_out = MatrixSum::new(&weights.out, [d_outputs, inputs], stage, offsets.out);
-        share(macs, self.by_tile(d_hidden_td), |(tile, d_added)| {
-            self.output_backward(weights, [&saved.heads, d_heads], &tile, View::new(d_added, hidden), of_out);
+        let [d_bias, d_sinks] = [&weights.out_bias, &weights.sinks].map(|it| VectorSum::new(it.len()));
+        let d_after = VectorSum::new(if offsets.sandwich.is_some() { hidden } else { 0 });
+        share_in_turns(macs, self.by_tile(d_hidden_td), |(tile, d_added), turn| {
+            turn.limit_lead(LEAD_TILES);
+            let sums = (of_out, [&d_bias, &d_sinks, &d_after]);
+            model.output_backward(weights, (&saved, d_heads), &tile, View::new(d_added, hidden), sums);
         });
+        for (offset, sum) in [
+            (offsets.out_bias, d_bias),
+            (offsets.sinks, d_sinks),
+            (offsets.sandwich.map(|it| it.after_attention), d_after),
+        ] {
+            offset.into_iter().zip([sum]).for_each(|(offset, sum)| sum.finish(stage, offset, gradient));
+        }
         self.add_matrix_sums(&[of_out], tokens, gradient);
-        self.attend_backward(saved, d_heads, carried);
+        match &weights.projections {
+            Projections::DeltaNet(it) => it.mix_backward(model, saved, d_heads, carried, (stage, gradient)),
+            _ => model.attend_backward(saved, d_heads, carried),
+        }
 
         inputs.for_inputs(self, shape, hidden);
         let (norm, d_norm, inputs) = (&weights.attention_norm, VectorSum::new(hidden), &*inputs);
@@ -153,8 +198,9 @@ impl Model {
         };
         let backward = ProjectionsBackward { stage, shape, d_heads, each_tile, inputs, gradient };
         match &weights.projections {
-            Projections::Qkv(it) => it.backward(self, backward, qkv),
-            Projections::Latent(it) => it.backward(self, backward, latent),
+            Projections::Qkv(it) => it.backward(model, backward, qkv),
+            Projections::Latent(it) => it.backward(model, backward, latent),
+            Projections::DeltaNet(it) => it.backward(model, backward, delta_net),
         }
         d_norm.finish(stage, offsets.attention_norm, gradient);
     }
@@ -163,32 +209,50 @@ impl Model {
     fn output_backward(
         &self,
         weights: &LayerWeights,
-        [heads, d_heads]: [&Heads; 2],
+        (saved, d_heads): (&SavedAttention, &Heads),
         tile: &Tile,
         d_added: View,
-        of_out: MatrixSum,
+        (of_out, [d_bias, d_sinks, d_norm]): (MatrixSum, [&VectorSum; 3]),
     ) {
         with_room(|TileRoom { rows, other_rows, left }| {
-            let mut rows = heads.read_all(self, Part::Result, tile, rows);
+            let mut rows = self.gated_results(&saved.heads, tile, rows);
             of_out.inputs.pack(self, tile, rows.view());
-            let mut scaled = other_rows.shaped(tile.height(), d_added.width());
-            let d_outputs = match self.residual_factor {
-                1.0 => d_added,
-                factor => {
-                    write_twice([scaled.view_mut()], |[mut scaled]| {
-                        for row in 0..tile.height() {
-                            dispatch!(self.path(), scale(d_added.row(row), factor, scaled.row_mut(row)));
-                        }
-                    });
-                    scaled.view()
-                }
+            let mut own = other_rows.shaped(tile.height(), d_added.width());
+            let d_outputs = if let Some(Sandwich { after_attention, .. }) = &weights.sandwich {
+                // Projecting again costs less than keeping the norm's input for every layer.
+                with_room(|room: &mut Matrix| {
+                    let mut outputs = room.shaped(tile.height(), d_added.width());
+                    self.project_results(weights, left.pack(self.forward, rows.view()), outputs.view_mut());
+                    (0..tile.height()).for_each(|row| own.row_mut(row).fill(0.0));
+                    after_attention.tile_backward(
+                        self,
+                        tile,
+                        [outputs.view(), d_added],
+                        own.view_mut(),
+                        d_norm,
+                    );
+                });
+                own.view()
+            } else if self.residual_factor != 1.0 {
+                self.write_scaled(own.view_mut(), self.residual_factor, d_added);
+                own.view()
+            } else {
+                d_added
             };
             of_out.d_outputs.pack(self, tile, d_outputs);
+            if !weights.out_bias.is_empty() {
+                d_bias.add(self, tile, Terms { d_outputs, normed: None });
+            }
             let d_outputs = left.pack(self.backward, d_outputs);
             by_columns(rows.view_mut(), self.config.hidden, &|columns, block| {
                 self.backward.multiply(d_outputs, weights.out.backward.columns(columns), block);
             });
+            self.gated_results_backward([&saved.heads, d_heads], tile, rows.view_mut());
             d_heads.write(self, Part::Result, 0, tile, rows.view());
+            if !weights.sinks.is_empty() {
+                let results = saved.heads.read(self, Part::Result, 0..self.config.heads, tile, other_rows);
+                self.sinks_backward(&weights.sinks, (saved, tile), [results.view(), rows.view()], d_sinks);
+            }
         });
     }
 

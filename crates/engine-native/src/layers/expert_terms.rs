@@ -1,6 +1,7 @@
 //! The factors of an expert's gradient, while they wait for the rest of their expert chunk, which another causal piece has.
 //!
 //! For each chunk of the width, a row has the gradients of its gate and up values, its inner values, and their checksum.
+//! If the expert has biases, the row ends with two copies of its gate.
 //!
 //! Invariant: they come back exactly, in any other company of rows, and a bit that flips meanwhile is noticed.
 
@@ -13,7 +14,22 @@ use crate::weights::ExpertWeights;
 const CHECKSUM_VALUES: usize = size_of::<u64>() / size_of::<f32>();
 
 pub(super) fn per_row(weights: &ExpertWeights) -> usize {
-    start_of(weights, weights.width)
+    start_of(weights, weights.width) + if weights.biases.is_empty() { 0 } else { 2 }
+}
+
+pub(super) fn write_gates(weights: &ExpertWeights, gates_r: &[f32], mut terms: ViewMut) {
+    for (row, &gate) in gates_r.iter().enumerate() {
+        terms.row_mut(row)[start_of(weights, weights.width)..].fill(gate);
+    }
+}
+
+/// The inverse of [`write_gates`], as far as that has written any.
+pub(super) fn read_gates(weights: &ExpertWeights, terms_r: &[&[f32]]) -> Vec<f32> {
+    let copies = terms_r.iter().filter_map(|terms| terms[start_of(weights, weights.width)..].first_chunk());
+    copies
+        .inspect(|[gate, copy]| expect_intact(gate.to_bits() == copy.to_bits()))
+        .map(|[gate, _]| *gate)
+        .collect()
 }
 
 /// Where the terms of the chunk that begins at a `column` of the width begin.

@@ -18,6 +18,8 @@ pub(super) enum Part {
     Key,
     Value,
     Result,
+    /// The logits of the results' gates.
+    Gate,
 }
 
 impl Part {
@@ -27,7 +29,7 @@ impl Part {
             Self::Query => (config.heads, config.head_dim()),
             Self::Key => (config.kv_heads(), config.head_dim()),
             Self::Value => (config.kv_heads(), config.value_head_dim()),
-            Self::Result => (config.heads, config.value_head_dim()),
+            Self::Result | Self::Gate => (config.heads, config.value_head_dim()),
         }
     }
 }
@@ -36,7 +38,7 @@ impl Part {
 /// allocated by the first thread that writes to it.
 #[derive(Default)]
 pub(super) struct Heads {
-    tiles: Vec<[Arc<RwLock<SavedMatrix>>; 4]>,
+    tiles: Vec<[Arc<RwLock<SavedMatrix>>; 5]>,
     /// Where a causal piece begins in its sequence. Its own tiles count from 0.
     pub first_position: usize,
 }
@@ -60,8 +62,8 @@ impl Heads {
 
     /// Shares the keys and values of the next `piece`.
     pub fn push_keys(&mut self, piece: &Self) {
-        let keys = |[_, keys, values, _]: &[Arc<RwLock<SavedMatrix>>; 4]| {
-            [Arc::default(), keys.clone(), values.clone(), Arc::default()]
+        let keys = |[_, keys, values, ..]: &[Arc<RwLock<SavedMatrix>>; 5]| {
+            [Arc::default(), keys.clone(), values.clone(), Arc::default(), Arc::default()]
         };
         self.tiles.extend(piece.tiles.iter().map(keys));
     }

@@ -2,9 +2,12 @@
 //!
 //! `d_x` is the gradient of the summed loss with respect to `x`.
 
+mod activation;
 mod adapter;
 mod attention;
 mod attention_head;
+mod bias;
+mod delta_net;
 mod embedding;
 mod expert;
 mod expert_terms;
@@ -20,17 +23,22 @@ mod pieces;
 mod qkv;
 mod rope;
 mod router;
+mod sandwich;
+mod sigmoid_gates;
+mod sinks;
 mod softmax;
 mod tile;
 mod token_sums;
 
 use attention_head::SavedAttention;
+pub(crate) use delta_net::DeltaNet;
 pub(crate) use expert::ExpertPlace;
 pub(crate) use head::HeadMatrix;
 pub(crate) use pieces::{Carried, Visited};
 pub(crate) use rope::Rope;
 pub(crate) use router::Choices;
 use router::RouterBackward;
+pub(crate) use sandwich::{Outputs, Sandwich};
 use token_sums::{LEAD_TILES, VectorSum};
 use trimtab_model::{MoeGradient, PassOptions, UnitGradient};
 use trimtab_numerics::{
@@ -184,6 +192,7 @@ impl Model {
         with_room(|TileRoom([outputs, _])| {
             let (outputs_td, factor) = (outputs.flat(hidden_td.len()), self.residual_factor);
             let kept = self.expert_forward(shared, normed_td, outputs_td, keeps);
+            self.gate_shared(&shared.token_gate, normed_td, outputs_td);
             self.add_scaled_hidden(hidden_td, factor, outputs_td);
             kept
         })
@@ -202,7 +211,11 @@ impl Model {
         let mut activations = self.activations(weights, document_starts_t, taken, &mut Carried::default());
         let mut d_shared_td = vec![0.0; d_hidden_td.len()];
         with_chunk_room(|room: &mut ChunkRoom| {
-            let normed_td = self.norm_again(weights, &activations.tiles, room.normed.flat(d_hidden_td.len()));
+            let normed_td = self.norm_again(
+                &weights.expert_norm,
+                &activations.tiles,
+                room.normed.flat(d_hidden_td.len()),
+            );
             self.shared_backward(
                 weights,
                 (normed_td, take_kept(&mut activations.tiles)),
@@ -220,7 +233,7 @@ impl Model {
         &self,
         weights: &LayerWeights,
         (document_starts_t, carried): (&[u32], &mut Carried),
-        saved: SavedLayer,
+        (saved, outputs): (SavedLayer, Option<Outputs>),
         routed: Option<(&Choices, MoeGradient)>,
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
@@ -228,14 +241,19 @@ impl Model {
         let Activations { mut tiles, attention, d_shared_td } =
             self.activations(weights, document_starts_t, saved, carried);
         with_chunk_room(|room| {
-            self.feed_forward_backward(
-                weights,
-                (&mut tiles, d_shared_td),
-                routed,
-                d_hidden_td,
-                gradient,
-                room,
-            );
+            match (outputs, routed) {
+                (Some(outputs), Some(routed)) => {
+                    self.sandwich_backward(weights, (&tiles, outputs), routed, d_hidden_td, gradient, room)
+                }
+                (_, routed) => self.feed_forward_backward(
+                    weights,
+                    (&mut tiles, d_shared_td),
+                    routed,
+                    d_hidden_td,
+                    gradient,
+                    room,
+                ),
+            }
             self.attention_backward(
                 weights,
                 (&tiles, attention, carried),
@@ -292,7 +310,7 @@ impl Model {
         let (hidden, offsets, norm, values) =
             (self.config.hidden, weights.offsets, &weights.expert_norm, d_hidden_td.len());
         let (normed_td, macs) =
-            (self.norm_again(weights, saved, room.normed.flat(values)), values * MACS_PER_VALUE);
+            (self.norm_again(norm, saved, room.normed.flat(values)), values * MACS_PER_VALUE);
         let d_shared_td = ahead_td.as_deref().or_else(|| {
             let d_rows_td = weights.shared.as_ref().map(|_| room.d_shared.flat(values))?;
             let inputs = (normed_td, take_kept(saved));
@@ -319,29 +337,20 @@ impl Model {
             });
         });
         d_norm.finish(offsets.stage, offsets.expert_norm, gradient);
+        router.iter().for_each(|router| router.add_bias_gradient(gradient));
         if let Some(router) = router.filter(|_| self.trains((offsets.stage, offsets.router))) {
             router.add_gradient(gradient);
         }
     }
 
-    /// Writes the input of the router and the experts.
-    fn norm_again<'a>(
-        &self,
-        weights: &LayerWeights,
-        saved: &[SavedTile],
-        normed_td: &'a mut [f32],
-    ) -> &'a [f32] {
+    /// Writes a norm of the hidden states after attention, such as the input of the router and the experts.
+    fn norm_again<'a>(&self, norm: &Norm, saved: &[SavedTile], normed_td: &'a mut [f32]) -> &'a [f32] {
         share(
             normed_td.len() * MACS_PER_VALUE,
             self.by_tile(normed_td).zip(saved),
             |((_, normed_td), saved)| {
                 with_room(|TileRoom([middle, _])| {
-                    self.norm_saved(
-                        &weights.expert_norm,
-                        &saved.middle,
-                        ViewMut::new(normed_td, self.config.hidden),
-                        middle,
-                    );
+                    self.norm_saved(norm, &saved.middle, ViewMut::new(normed_td, self.config.hidden), middle);
                 });
             },
         );
@@ -363,7 +372,7 @@ impl Model {
         share(values * MACS_PER_VALUE, by_tile, |((_, d_rows), (_, d_hidden))| {
             d_rows.copy_from_slice(d_hidden)
         });
-        let gates_t = &mut vec![self.residual_factor; values / self.config.hidden];
+        let gates_t = &mut self.shared_gates(&shared.token_gate, normed_td);
         let place = ExpertPlace {
             gradients: std::slice::from_ref(gradient),
             unit_rows: None,
@@ -372,6 +381,7 @@ impl Model {
         };
         let kept = (!kept.is_empty()).then_some(&kept[..]);
         self.expert_backward(shared, (normed_td, kept), d_rows_td, gates_t, place, scratch);
+        self.shared_gate_backward(weights, normed_td, gates_t, d_rows_td, gradient);
     }
 
     /// Writes the norm of a tile's saved hidden states, and returns those.

@@ -21,14 +21,16 @@ use crate::weights::LayerWeights;
 pub(crate) struct Carried {
     /// The keys and values of the pieces that have gone forward and not yet backward.
     pub(super) keys: Heads,
-    /// By key head, what later pieces have added to their gradients.
+    /// By key head, what later pieces have added to their gradients, or in linear attention to those of its states and weights.
     pub(super) d_keys: Vec<Vec<f32>>,
+    /// By key head, what linear attention has of the earlier pieces.
+    pub(super) states: Vec<Vec<f32>>,
 }
 
 impl Checksummed for Carried {
     fn add_to(&self, checksum: &mut Checksum) {
         self.keys.add_to(checksum);
-        self.d_keys.iter().for_each(|it| it.add_to(checksum));
+        self.d_keys.iter().chain(&self.states).for_each(|it| it.add_to(checksum));
     }
 }
 

@@ -30,7 +30,9 @@ impl Rope {
                 |scaling: RopeScaling| scaling.frequency(plain.into(), pair, pairs, config.rope_theta) as f32;
             config.rope_scaling.map_or(plain, scaled)
         };
-        let frequencies = Vec::from_iter((0..pairs).map(frequency));
+        let turning = config.full_attention.map_or(pairs, |it| it.rotary_dim / 2);
+        let frequencies =
+            Vec::from_iter((0..pairs).map(|pair| if pair < turning { frequency(pair) } else { 0.0 }));
         let angles =
             (0..config.seq_len * pairs).map(|at| f64::from((at / pairs) as f32 * frequencies[at % pairs]));
         let amplitude = config.rope_scaling.map_or(1.0, RopeScaling::amplitude) as f32;

@@ -136,6 +136,8 @@ fn pieces_change_no_bit() {
         ModelConfig { layers: 1, hidden: 264, heads: 2, kv_heads: Some(1), expert_width: 590, ..odd_sizes() };
     let masked = ModelConfig { layers: 3, dense_layers: 1, heads: 4, ..every_option() };
     let [wide, masked, latent, scaled] = [wide, masked, latent_sizes(Some(25)), scaled_sizes()].map(long);
+    let windowed = ModelConfig { sliding_window: Some(300), ..windowed_sizes() };
+    let [windowed, linear, sandwich] = [windowed, linear_sizes(), sandwich_sizes()].map(long);
     let plain = |model, precision| NativeJob { shortcuts: CAUSAL, ..job(model, VOCAB, precision, optimizer) };
     for (case, (job, recompute, aux)) in [
         (shortcuts::cheap_job(&wide, optimizer), false, false),
@@ -144,6 +146,9 @@ fn pieces_change_no_bit() {
         (plain(&latent, Bf16), true, false),
         (plain(&scaled, F32), false, true),
         (NativeJob { lora: Some(lora), ..plain(&masked, Int16) }, false, false),
+        (plain(&windowed, Int16), false, false),
+        (plain(&linear, Int16), true, false),
+        (plain(&sandwich, Int16), false, false),
     ]
     .into_iter()
     .enumerate()
@@ -162,7 +167,11 @@ fn pieces_change_no_bit() {
 
 #[test]
 fn the_causal_order_changes_only_the_last_bits_of_gradients() {
-    let config = ModelConfig { seq_len: SEQ_LEN, layers: 3, dense_layers: 1, heads: 4, ..every_option() };
+    compare_orders(ModelConfig { seq_len: SEQ_LEN, layers: 3, dense_layers: 1, heads: 4, ..every_option() });
+    compare_orders(ModelConfig { seq_len: SEQ_LEN, ..windowed_sizes() });
+}
+
+fn compare_orders(config: ModelConfig) {
     let optimizer = &Default::default();
     let [plain, causal] = [Shortcuts::default(), CAUSAL]
         .map(|shortcuts| rig(NativeJob { shortcuts, ..job(&config, VOCAB, F32, optimizer) }).step());

@@ -10,7 +10,11 @@ pub(super) static CLASS: Class = Class {
     model_type: "glm4_moe",
     architecture: "Glm4MoeForCausalLM",
     layers: Layers { gate: Gate::Sigmoid, has_partial_rope: true, ..Layers::USUAL },
-    keys: Keys { experts: &["n_routed_experts", "num_local_experts", "num_experts"], ..Keys::USUAL },
+    keys: Keys {
+        experts: &["n_routed_experts", "num_local_experts", "num_experts"],
+        rotary_part: 0.5,
+        ..Keys::USUAL
+    },
     tensors: deepseek_v3::TENSORS,
     read,
     write,

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use super::{Class, Keys, Layers, Tensors};
+use super::{Class, Keys, Layers, Stacking, Tensors};
 use crate::ModelConfig;
 use crate::hugging_face::{ConfigReader, Unsupported};
 
@@ -20,7 +20,7 @@ pub(super) static CLASS: Class = Class {
         block: "block_sparse_moe",
         router: "router.layer",
         expert: ["input_linear", "input_linear", "output_linear"],
-        stacks_experts: true,
+        stacking: Stacking::Modules,
         ..Tensors::USUAL
     },
     read,

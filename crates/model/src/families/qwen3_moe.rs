@@ -18,12 +18,7 @@ pub(super) static CLASS: Class = Class {
 
 fn read(json: &mut ConfigReader, config: &mut ModelConfig) -> Result<(), Unsupported> {
     config.normalize_gates = Some(json.or("norm_topk_prob", false)?);
-    let dense_layers: Vec<usize> = json.get("mlp_only_layers")?.unwrap_or_default();
-    config.dense_layers = dense_layers.len();
-    if !dense_layers.into_iter().eq(0..config.dense_layers) {
-        return Err(json.refuse("mlp_only_layers", "only the first layers, in order"));
-    }
-    json.require("decoder_sparse_step", 1)?;
+    read_dense_layers(json, config)?;
     json.require("use_sliding_window", false)?;
     json.pass_over(&["sliding_window", "max_window_layers"]);
     // Qwen3-Coder's files have these, and the class does not read them.
@@ -33,7 +28,19 @@ fn read(json: &mut ConfigReader, config: &mut ModelConfig) -> Result<(), Unsuppo
     json.require_plain_attention()
 }
 
-fn write(config: &ModelConfig) -> Value {
+pub(super) fn read_dense_layers(
+    json: &mut ConfigReader,
+    config: &mut ModelConfig,
+) -> Result<(), Unsupported> {
+    let dense_layers: Vec<usize> = json.get("mlp_only_layers")?.unwrap_or_default();
+    config.dense_layers = dense_layers.len();
+    if !dense_layers.into_iter().eq(0..config.dense_layers) {
+        return Err(json.refuse("mlp_only_layers", "only the first layers, in order"));
+    }
+    json.require("decoder_sparse_step", 1)
+}
+
+pub(super) fn write(config: &ModelConfig) -> Value {
     json!({
         "norm_topk_prob": config.normalizes_gates(),
         "decoder_sparse_step": 1,

@@ -6,9 +6,10 @@
 use std::collections::BTreeSet;
 
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::quantization;
+use crate::LayerType;
 use crate::torch::STOCK_CODE;
 use crate::weights::same_config::{are_equal, is_ignored};
 
@@ -132,6 +133,21 @@ impl<'a> ConfigReader<'a> {
             self.doubt(other, &format!("the value of {first}"));
         }
         Ok(size)
+    }
+
+    /// For a class whose layers have full attention or one `other` type, and are the `usual` ones unless the file lists them.
+    pub fn layer_types(
+        &mut self,
+        other: LayerType,
+        usual: Vec<LayerType>,
+    ) -> Result<Vec<LayerType>, Unsupported> {
+        let Some(listed) = self.get::<Vec<LayerType>>("layer_types")? else { return Ok(usual) };
+        if listed.len() == usual.len()
+            && listed.iter().all(|it| [LayerType::FullAttention, other].contains(it))
+        {
+            return Ok(listed);
+        }
+        Err(self.refuse("layer_types", &format!("\"full_attention\" or {} for each layer", json!(other))))
     }
 
     /// For a key of which only the default is implemented.

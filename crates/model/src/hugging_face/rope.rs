@@ -17,6 +17,7 @@ pub(super) fn read(json: &mut ConfigReader, config: &mut ModelConfig) -> Result<
         Some(older) => ("rope_scaling", older),
         None => ("rope_parameters", newer.unwrap_or_default()),
     };
+    table.retain(|key, _| !class.keys.idle_in_rope.contains(&key.as_str()));
     json.pass_over(&[THETA, PART]);
     json.require("rope_type", "default")?;
     let name_of_part = if table.contains_key(PART) { name } else { PART };
@@ -29,7 +30,7 @@ pub(super) fn read(json: &mut ConfigReader, config: &mut ModelConfig) -> Result<
         Some(value) => value.as_f64().ok_or_else(|| json.refuse(name, &format!("a number as its {key}"))),
     };
     config.rope_theta = number(THETA, class.keys.rope_theta)?;
-    let part = number(PART, if class.layers.has_partial_rope { 0.5 } else { 1.0 })?;
+    let part = number(PART, class.keys.rotary_part)?;
     if class.layers.has_partial_rope {
         config.rotary_dim = Some((config.head_dim() as f64 * part) as u32 as usize);
         if !config.rotary_dim().is_multiple_of(2) {
@@ -58,15 +59,18 @@ pub(super) fn write(config: &ModelConfig) -> Value {
     let scaling = config.rope_scaling.map_or(json!({ "rope_type": "default" }), |scaling| json!(scaling));
     let mut json = json!({ "rope_parameters": joined(scaling, json!({ THETA: config.rope_theta })) });
     if config.family().class().layers.has_partial_rope {
-        // transformers truncates `head_dim * factor`, so where the plain ratio might fall short, aim between two integers.
-        let (rotary_dim, head_dim) = (config.rotary_dim(), config.head_dim());
-        let is_exact = head_dim.is_multiple_of(rotary_dim) && (head_dim / rotary_dim).is_power_of_two();
-        let part = (rotary_dim as f64 + if is_exact { 0.0 } else { 0.5 }) / head_dim as f64;
+        let part = rotary_part(config.rotary_dim(), config.head_dim());
         json["rope_parameters"][PART] = json!(part);
         // For older versions of transformers. Newer ones leave it out when they save.
         json[PART] = json!(part);
     }
     json
+}
+
+/// transformers truncates `head_dim * factor`, so where the plain ratio might fall short, this aims between two integers.
+pub(crate) fn rotary_part(rotary_dim: usize, head_dim: usize) -> f64 {
+    let is_exact = head_dim.is_multiple_of(rotary_dim) && (head_dim / rotary_dim).is_power_of_two();
+    (rotary_dim as f64 + if is_exact { 0.0 } else { 0.5 }) / head_dim as f64
 }
 
 /// transformers 4 ignores `rope_parameters`. This spells the table that counts in the older way too.

@@ -47,7 +47,7 @@ fn config_round_trips_and_other_mathematics_is_refused() {
         (&plain, "moe_layer_interval", json!(2)),
         (&plain, "moe_layer_end_index", json!(0)),
         (&plain, "moe_k", json!("two")),
-        (&full, "model_type", json!("gpt_oss")),
+        (&full, "model_type", json!("llama4")),
         (&full, "rope_scaling", json!({ "type": "yarn" })),
         (&full, "rope_parameters", json!({ "rope_type": "yarn" })),
         (&full, "rope_parameters", json!({ "type": "dynamic", "factor": 4.0 })),

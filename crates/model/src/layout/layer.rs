@@ -5,28 +5,55 @@
 use std::array::from_fn;
 
 use super::{Layout, Role};
-use crate::ModelConfig;
 use crate::families::Tensors;
+use crate::{FieldProjection, LayerType, LinearAttention, ModelConfig};
 
 /// Where a layer's tensors start in its stage.
 #[derive(Clone, Copy, Debug)]
 pub struct LayerOffsets {
     /// The stage that holds the layer.
     pub stage: usize,
+    /// How it attends.
+    pub layer_type: LayerType,
     /// The norm before attention.
     pub attention_norm: usize,
     /// What makes the queries, keys and values.
     pub projections: ProjectionOffsets,
     /// Attention's output projection.
     pub out: usize,
+    /// Its bias.
+    pub out_bias: Option<usize>,
+    /// A logit for each head.
+    pub sinks: Option<usize>,
     /// The norm before the router and the experts.
     pub expert_norm: usize,
     /// Empty in a dense layer.
     pub router: usize,
     /// Where the router's inputs are added up, with `model.router_projection`.
     pub router_input: Option<usize>,
+    /// What is added to the router's logits.
+    pub router_bias: Option<usize>,
     /// The shared experts or a dense layer's MLP, laid out as one routed expert is.
     pub shared: usize,
+    /// The weights of their gate, if they have one.
+    pub shared_gate: Option<usize>,
+    /// With [`ModelConfig::has_sandwich_norms`].
+    pub sandwich: Option<SandwichOffsets>,
+}
+
+/// What a layer of Gemma has beside the usual tensors. Its shared experts are its MLP.
+#[derive(Clone, Copy, Debug)]
+pub struct SandwichOffsets {
+    /// The norm of attention's output.
+    pub after_attention: usize,
+    /// The norms of the MLP's input and of the router's.
+    pub before: [usize; 2],
+    /// The norms of the MLP's output, of the routed experts', and of the sum of those.
+    pub after: [usize; 3],
+    /// A factor of each expert's gates.
+    pub expert_factors: usize,
+    /// A factor of the layer's whole output.
+    pub layer_factor: usize,
 }
 
 /// What makes a layer's queries, keys and values.
@@ -36,6 +63,21 @@ pub enum ProjectionOffsets {
     Qkv(QkvOffsets),
     /// Latent attention's way to the queries, and its way to the keys and values.
     Latent([BottleneckOffsets; 2]),
+    /// All that linear attention has before its output projection.
+    DeltaNet(DeltaNetOffsets),
+}
+
+/// The tensors of [linear attention](LinearAttention).
+#[derive(Clone, Copy, Debug)]
+pub struct DeltaNetOffsets {
+    /// The first of [`ModelConfig::field_projections`]. The others follow it.
+    pub projections: usize,
+    /// `[channel, token]`.
+    pub convolution: usize,
+    /// For each value head, the logarithm of a factor of its rate of decay, and then for each a bias of that rate.
+    pub decay: usize,
+    /// The norm of a head's outputs.
+    pub norm: usize,
 }
 
 /// The projections of grouped-query attention.
@@ -75,20 +117,34 @@ pub struct ExpansionOffsets {
 
 impl Layout {
     pub(super) fn push_layer(&mut self, config: &ModelConfig, layer: usize) -> LayerOffsets {
-        let (hidden, name) = (config.hidden, |part: &str| format!("model.layers.{layer}.{part}"));
-        let (Tensors { block, router, .. }, is_dense) =
-            (&config.family().class().tensors, layer < config.dense_layers);
+        let config = &config.of_layer(layer);
+        let names @ Tensors { root, router, shared, .. } = &config.family().class().tensors;
+        let (hidden, is_dense) = (config.hidden, layer < config.dense_layers);
+        let name = |part: &str| format!("{root}.layers.{layer}.{part}");
         let (router, mlp_prefix) =
-            (name(&format!("{block}.{router}")), name(if is_dense { "mlp." } else { "mlp.shared_experts." }));
-        let attention_norm = self.push(&name("input_layernorm"), Role::Norm, &[hidden]);
-        let (projections, out) = self.push_attention(config, &|part| name(&format!("self_attn.{part}")));
+            (names.in_block(layer, router), name(if is_dense { "mlp" } else { shared }) + ".");
+        let attention_norm = self.push_norm(config, &name("input_layernorm"), hidden);
+        let (projections, out) = match config.linear_attention {
+            Some(sizes) => self.push_delta_net(config, sizes, &|part| name(&format!("linear_attn.{part}"))),
+            None => self.push_attention(config, &|part| name(&format!("self_attn.{part}"))),
+        };
+        let expert_norm = if config.has_sandwich_norms() {
+            "pre_feedforward_layernorm_2"
+        } else {
+            "post_attention_layernorm"
+        };
         // The order of these fields is the order of the tensors.
         LayerOffsets {
             stage: layer.saturating_sub(config.dense_layers),
+            layer_type: config.layer_type(layer),
             attention_norm,
             projections,
             out,
-            expert_norm: self.push(&name("post_attention_layernorm"), Role::Norm, &[hidden]),
+            out_bias: (config.attention_bias && config.has_biases_throughout())
+                .then(|| self.push(&name("self_attn.o_proj"), Role::Bias, &[hidden])),
+            sinks: (config.family().class().layers.has_sinks)
+                .then(|| self.push_named(name("self_attn.sinks"), Role::Bias, &[config.heads])),
+            expert_norm: self.push_norm(config, &name(expert_norm), hidden),
             router: if is_dense {
                 self.parameters()
             } else {
@@ -98,13 +154,51 @@ impl Layout {
                 self.push(&format!("{router}.input"), Role::RouterInput, &[config.router_input_values()]);
                 self.parameters() - hidden
             }),
+            router_bias: (config.has_biases_throughout() && !is_dense)
+                .then(|| self.push(&router, Role::Bias, &[config.experts])),
             shared: self.push_swiglu(
                 &mlp_prefix,
                 Tensors::USUAL.expert,
                 [config.mlp_width(layer), hidden],
                 Role::Projection,
             ),
+            shared_gate: (config.has_sigmoid_gates() && !is_dense)
+                .then(|| self.push(&name(&format!("{shared}_gate")), Role::Filter, &[1, hidden])),
+            sandwich: config.has_sandwich_norms().then(|| self.push_sandwich(config, &name)),
         }
+    }
+
+    fn push_sandwich(&mut self, config: &ModelConfig, name: &dyn Fn(&str) -> String) -> SandwichOffsets {
+        let mut norm = |module: &str| self.push_norm(config, &name(module), config.hidden);
+        let (after_attention, before_mlp) =
+            (norm("post_attention_layernorm"), norm("pre_feedforward_layernorm"));
+        SandwichOffsets {
+            after_attention,
+            after: ["_1", "_2", ""].map(|it| norm(&format!("post_feedforward_layernorm{it}"))),
+            before: [before_mlp, self.push_named(name("router.scale"), Role::RouterNorm, &[config.hidden])],
+            expert_factors: self.push_named(name("router.per_expert_scale"), Role::Norm, &[config.experts]),
+            layer_factor: self.push_named(name("layer_scalar"), Role::Constant, &[1]),
+        }
+    }
+
+    /// Also returns where the output projection starts.
+    fn push_delta_net(
+        &mut self,
+        config: &ModelConfig,
+        sizes: LinearAttention,
+        name: &dyn Fn(&str) -> String,
+    ) -> (ProjectionOffsets, usize) {
+        let projections = self.parameters();
+        for &projection in config.field_projections() {
+            self.push(&name(projection.name), Role::Projection, &[sizes.outputs(projection), config.hidden]);
+        }
+        let out = self.push(&name("out_proj"), Role::Projection, &[config.hidden, config.result_width()]);
+        let channels = sizes.outputs(FieldProjection::CONVOLVED);
+        let convolution = self.push(&name("conv1d"), Role::Filter, &[channels, 1, sizes.conv_kernel]);
+        let [decay, _] =
+            ["A_log", "dt_bias"].map(|it| self.push_named(name(it), Role::Bias, &[sizes.value_heads]));
+        let norm = self.push(&name("norm"), Role::Norm, &[sizes.value_dim]);
+        (ProjectionOffsets::DeltaNet(DeltaNetOffsets { projections, convolution, decay, norm }), out)
     }
 
     /// Also returns where the output projection starts.
@@ -113,7 +207,7 @@ impl Layout {
         config: &ModelConfig,
         name: &dyn Fn(&str) -> String,
     ) -> (ProjectionOffsets, usize) {
-        let (hidden, widths) = (config.hidden, config.qkv_widths());
+        let (hidden, widths) = (config.hidden, config.projected_widths());
         let push_out = |layout: &mut Self| {
             layout.push(&name("o_proj"), Role::Projection, &[hidden, config.result_width()])
         };
@@ -129,7 +223,7 @@ impl Layout {
         });
         let norms = from_fn(|index| {
             let width = config.qk_norm_width(widths[index]);
-            (config.qk_norm && index < 2).then(|| self.push(&name(index, "norm"), Role::Norm, &[width]))
+            (config.qk_norm && index < 2).then(|| self.push_norm(config, &name(index, "norm"), width))
         });
         (ProjectionOffsets::Qkv(QkvOffsets { linears, biases, norms }), out)
     }

@@ -1,10 +1,11 @@
 //! Where each tensor lies in the flat parameter vectors, and how those are cut into checkpoint chunks.
 //!
 //! There is one vector for each dense stage and one for each routed expert. Tensors lie in them under transformers'
-//! names and in its row-major `[out, in]` order, so export is a copy. Gradients and AdamW's moments have the same
+//! names and in its row-major `[out, in]` order, so export is a copy, except for [some experts](ModelLayout::publish). Gradients and AdamW's moments have the same
 //! layout. Only [`Role::RouterInput`] is no tensor of transformers, and it ends the chunk of a router that
 //! is trained. A chunk is either frozen or trained as a whole.
 
+mod expert;
 mod layer;
 mod tuning;
 
@@ -12,9 +13,12 @@ use std::ops::Range;
 
 use trimtab_numerics::tiles;
 
-use crate::families::Tensors;
+use crate::families::{Stacking, Tensors};
 use crate::{Adapter, ChunkId, LoraConfig, ModelConfig};
-pub use layer::{BottleneckOffsets, ExpansionOffsets, LayerOffsets, ProjectionOffsets, QkvOffsets};
+pub use layer::{
+    BottleneckOffsets, DeltaNetOffsets, ExpansionOffsets, LayerOffsets, ProjectionOffsets, QkvOffsets,
+    SandwichOffsets,
+};
 pub use tuning::FrozenInF32;
 
 /// Small enough that every host owns a similar share of a small model's dense parameters.
@@ -58,9 +62,17 @@ pub enum Role {
     /// No weights, but the place in the gradient where hosts add up a router's inputs, in its last `hidden` values.
     /// Before those, a router that absorbs its bias has an offset for each expert's logit, and a count of the tokens.
     RouterInput,
-    /// The weight of an RMSNorm.
+    /// The weight of an RMSNorm, or other factors that start at one.
     Norm,
-    /// The bias of a projection.
+    /// The same, if the norm adds one to it.
+    CenteredNorm,
+    /// That of a norm that only a router reads, whose output is also divided by the root of its width.
+    RouterNorm,
+    /// A factor that nothing trains.
+    Constant,
+    /// The weights of a convolution or of a single gate, which take part in no product of matrices.
+    Filter,
+    /// What is added to something else, and starts at zero, such as the bias of a projection.
     Bias,
     /// The matrix of an [`Adapter`] that reads the inputs.
     AdapterA,
@@ -98,10 +110,14 @@ impl Layout {
         self.tensors.last().map_or(0, |tensor| tensor.range.end)
     }
 
-    fn push(&mut self, name: &str, role: Role, shape: &[usize]) -> usize {
+    fn push(&mut self, module: &str, role: Role, shape: &[usize]) -> usize {
+        let name = format!("{module}.{}", if role == Role::Bias { "bias" } else { "weight" });
+        self.push_named(name, role, shape)
+    }
+
+    fn push_named(&mut self, name: String, role: Role, shape: &[usize]) -> usize {
         let start = self.parameters();
         let range = start..start + shape.iter().product::<usize>();
-        let name = format!("{name}.{}", if role == Role::Bias { "bias" } else { "weight" });
         self.tensors.push(Tensor {
             name,
             shape: shape.to_vec(),
@@ -111,6 +127,10 @@ impl Layout {
             is_frozen_in_f32: false,
         });
         start
+    }
+
+    fn push_norm(&mut self, config: &ModelConfig, module: &str, width: usize) -> usize {
+        self.push(module, if config.norms_add_one() { Role::CenteredNorm } else { Role::Norm }, &[width])
     }
 
     fn push_swiglu(
@@ -219,14 +239,13 @@ impl ModelLayout {
     pub fn new(config: &ModelConfig, vocab: usize) -> Self {
         let (last, dense_layers, table) =
             (config.moe_layers(), config.dense_layers, [config.padded_vocab(vocab), config.hidden]);
-        let (mut stages, mut expert) = (vec![Layout::default(); last + 1], Layout::default());
+        let (mut stages, expert) = (vec![Layout::default(); last + 1], Layout::of_expert(config));
         let names = &config.family().class().tensors;
-        expert.push_swiglu("", names.expert, [config.expert_width, config.hidden], Role::ExpertOutput);
-        let embedding = stages[0].push("model.embed_tokens", Role::Vocabulary, &table);
+        let embedding = stages[0].push(&format!("{}.embed_tokens", names.root), Role::Vocabulary, &table);
         let layers = (0..config.layers)
             .map(|layer| stages[layer.saturating_sub(dense_layers)].push_layer(config, layer))
             .collect();
-        let head_norm = stages[last].push("model.norm", Role::Norm, &[config.hidden]);
+        let head_norm = stages[last].push_norm(config, &format!("{}.norm", names.root), config.hidden);
         let head = if config.tie_embeddings {
             (0, embedding)
         } else {
@@ -302,23 +321,18 @@ impl ModelLayout {
             .sum()
     }
 
-    /// What a chunk holds, in order, as parts of the tensors of a model folder. No part is empty.
+    /// What a chunk holds, in order, as parts of the tensors of a model folder, once it is [published](Self::publish). No part is empty.
     pub fn parts_of(&self, chunk: ChunkId) -> impl Iterator<Item = TensorPart> {
-        self.places_in(chunk).map(move |(tensor, in_chunk, mut first)| {
-            let Tensor { mut name, mut shape, role, .. } = tensor.clone();
+        self.places_in(chunk).map(move |(tensor, in_chunk, first)| {
+            let Tensor { name, shape, role, .. } = tensor.clone();
+            let mut part = TensorPart { name, shape, role, first, in_chunk };
             if let ChunkId::Expert { layer, expert } = chunk {
-                if self.names.stacks_experts {
-                    let joined = Vec::from_iter(self.expert.tensors.iter().filter(|it| it.name == name));
-                    shape = vec![self.experts, joined.len() * shape[0], shape[1]];
-                    first = expert * shape[1] * shape[2] + tensor.range.start - joined[0].range.start;
-                } else {
-                    name = format!("experts.{expert}.{name}");
-                }
-                name = self.in_block(layer, &name);
+                self.place_in_layer(expert, tensor, &mut part);
+                part.name = self.in_block(layer, &part.name);
             } else if let ChunkId::Adapters { layer, expert } = chunk {
-                name = self.in_block(layer, &format!("experts.{expert}.{name}"));
+                part.name = self.in_block(layer, &format!("experts.{expert}.{}", part.name));
             }
-            TensorPart { name, shape, role, first, in_chunk }
+            part
         })
     }
 
@@ -327,7 +341,7 @@ impl ModelLayout {
         let parts_of =
             |expert| self.parts_of(ChunkId::Expert { layer, expert }).map(move |part| (expert, part));
         let mut parts = Vec::from_iter((0..self.experts).flat_map(parts_of));
-        if self.names.stacks_experts {
+        if self.names.stacking != Stacking::None {
             parts.sort_by(|(_, a), (_, b)| a.name.cmp(&b.name));
         }
         parts
@@ -339,14 +353,20 @@ impl ModelLayout {
         Some((self.in_block(layer, name), [leading, &[self.experts]].concat()))
     }
 
+    /// Whether the language model is one part of a class with more than text.
+    pub(crate) fn is_nested(&self) -> bool {
+        self.names.root == Tensors::NESTED_ROOT
+    }
+
     /// The module that holds an MoE layer's routed experts once transformers has loaded them.
     pub(crate) fn experts_module(&self, moe_layer: usize) -> String {
-        let block = if self.names.stacks_experts { self.names.block } else { Tensors::USUAL.block };
-        format!("model.layers.{}.{block}.experts", self.dense_layers + moe_layer)
+        let block =
+            if self.names.stacking == Stacking::None { Tensors::USUAL.block } else { self.names.block };
+        Tensors { block, ..*self.names }.in_block(self.dense_layers + moe_layer, "experts")
     }
 
     fn in_block(&self, moe_layer: usize, name: &str) -> String {
-        format!("model.layers.{}.{}.{name}", self.dense_layers + moe_layer, self.names.block)
+        self.names.in_block(self.dense_layers + moe_layer, name)
     }
 
     /// Each tensor with values in a chunk, their place in the chunk, and the index of the first of them in the tensor.

@@ -7,6 +7,7 @@
 use glob::Pattern;
 use serde::{Deserialize, Serialize};
 
+use super::expert::STACKED;
 use super::{Layout, ModelLayout, Role, Tensor, span};
 use crate::config::require;
 use crate::families::Tensors;
@@ -15,8 +16,6 @@ use crate::{Adapter, ChunkId, ConfigError, LoraConfig, ModelConfig, weights};
 
 const FREEZE: &str = "model.freeze";
 const TARGETS: &str = "lora.targets";
-/// The tensors in which transformers stacks a layer's routed experts once it has loaded them.
-const STACKED: [&str; 2] = ["gate_up_proj", "down_proj"];
 
 /// Which frozen weights are held in f32. The others are rounded to bfloat16.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +24,7 @@ pub enum FrozenInF32 {
     /// None of them.
     #[default]
     None,
-    /// The routers, which transformers keeps in f32 in some families.
+    /// The routers and the vectors of linear attention, which some families are published with in f32.
     Routers,
     /// All of them.
     All,
@@ -58,6 +57,12 @@ impl LoraConfig {
 }
 
 impl Tensor {
+    /// Whether [`FrozenInF32::Routers`] covers it.
+    fn is_sensitive(&self) -> bool {
+        matches!(self.role, Role::Router | Role::RouterInput)
+            || self.shape.len() == 1 && self.name.contains(".linear_attn.")
+    }
+
     /// The name of its module, if that can have an adapter.
     fn adaptable_module(&self) -> Option<&str> {
         self.name.strip_suffix(".weight").filter(|_| self.role == Role::Projection && !self.range.is_empty())
@@ -85,10 +90,9 @@ impl Layout {
             if tensor.role != Role::RouterInput {
                 is_frozen = is_named(&tensor.name);
             }
-            let is_router = matches!(tensor.role, Role::Router | Role::RouterInput);
             tensor.is_frozen = is_frozen;
-            tensor.is_frozen_in_f32 =
-                is_frozen && (in_f32 == FrozenInF32::All || in_f32 == FrozenInF32::Routers && is_router);
+            tensor.is_frozen_in_f32 = is_frozen
+                && (in_f32 == FrozenInF32::All || in_f32 == FrozenInF32::Routers && tensor.is_sensitive());
         }
     }
 
@@ -131,6 +135,11 @@ impl ModelLayout {
         self.places_in(chunk).any(|(tensor, ..)| tensor.role.is_of_adapter())
     }
 
+    /// The tensors that [`FrozenInF32::Routers`] covers.
+    pub fn sensitive_tensors(&self) -> impl Iterator<Item = &Tensor> {
+        self.dense_tensors().filter(|tensor| tensor.is_sensitive())
+    }
+
     /// The routers' matrices.
     pub fn routers(&self) -> impl Iterator<Item = &Tensor> {
         self.dense_tensors().filter(|tensor| tensor.role == Role::Router)
@@ -156,7 +165,7 @@ impl ModelLayout {
             }
         }
         let [gate, up, down, both] = self.named_in_experts(lora);
-        let (gate_and_up, down_proj) = self.expert.tensors.split_at(2);
+        let (gate_and_up, down_proj) = self.expert.tensors[..3].split_at(2);
         if takes_all || both || gate && up {
             // PEFT joins the two adapters in the same way.
             let rank = if gate && up { 2 * lora.rank } else { lora.rank };

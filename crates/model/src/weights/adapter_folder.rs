@@ -68,6 +68,11 @@ impl AdapterFolder {
         Ok(Self { folder, lora, keeps_tie: config["ensure_weight_tying"] == true, kept: Mutex::default() })
     }
 
+    /// With the names of `model`. Qwen3.5 and Gemma 4 are tuned both in their whole class and as a language model alone.
+    pub fn into_names_of(self, model: &ModelLayout) -> Self {
+        Self { folder: self.folder.with_language_model(&name_in_peft(""), model.is_nested()), ..self }
+    }
+
     /// Fails unless it has exactly the adapters of a job with `lora`, whose layers have so many `experts`.
     pub fn check_fits(
         &self,
@@ -148,16 +153,16 @@ impl AdapterFolder {
             }
             return Ok(sum);
         };
-        for (part, (name, shape)) in parts.zip(AdapterGroup::of_experts(model, layer, experts).tensors()) {
+        let group = AdapterGroup::of_experts(model, layer, experts);
+        let adapters = model.expert_of(layer).adapters().iter().flat_map(|it| [it, it]);
+        for ((part, (name, shape)), adapter) in parts.zip(group.tensors()).zip(adapters) {
             let values = &mut weights[part.in_chunk];
             if part.role == Role::AdapterA {
                 self.folder.read_values(&name, &shape, expert * values.len(), values)?;
             } else {
                 let all = self.whole(name, &shape)?;
-                values
-                    .iter_mut()
-                    .zip(all[expert..].iter().step_by(experts))
-                    .for_each(|(to, from)| *to = *from);
+                let theirs = all[expert..].iter().step_by(experts);
+                group.order_of_b(adapter).zip(theirs).for_each(|(index, value)| values[index] = *value);
             }
             sum += TensorSum::of(&part.name, 0, values);
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
 use crate::RopeScaling;
-use crate::hugging_face::{joined, plain_config};
+use crate::hugging_face::{TEXT, joined, plain_config};
 use crate::weights::export::pretty;
 use crate::weights::same_config::scales_rope;
 use crate::weights::side_files::SideFiles;
@@ -33,8 +33,6 @@ pub(super) const EOS: &str = "eos_token_id";
 /// These describe the files of a folder, and not its model.
 const FILE_KEYS: [&str; 6] =
     ["architectures", "auto_map", "dtype", "tie_word_embeddings", "transformers_version", "trimtab"];
-/// The keys of the language model, in a folder with more than text.
-const TEXT: &str = "text_config";
 /// The keys of `tokenizer_config.json` that change no token of a text. The others come from the job's data.
 const TOKENIZER_KEYS: [&str; 6] =
     ["model_max_length", "padding_side", "truncation_side", "processor_class", BOS, TEMPLATE];
@@ -189,32 +187,47 @@ impl BaseModel {
 
     /// For a fork that changes RoPE's base, wherever this version of `config.json` has that.
     pub fn set_rope_theta(&mut self, theta: f64) {
-        let mut config = Value::Object(keys(&self.config));
-        for table in ["/rope_parameters", "/rope_scaling", ""] {
+        let mut config = Value::Object(self.keys_of_language_model());
+        let by_type = ["/rope_parameters/sliding_attention"];
+        let has_types = config.pointer(by_type[0]).is_some();
+        for table in if has_types { &by_type[..] } else { &["/rope_parameters", "/rope_scaling", ""] } {
             if let Some(Value::Object(table)) = config.pointer_mut(table) {
                 table.insert("rope_theta".into(), json!(theta));
             }
         }
-        self.config = Some(config.to_string());
+        self.set_keys_of_language_model(config);
+    }
+
+    fn keys_of_language_model(&self) -> Keys {
+        let whole = keys(&self.config);
+        whole.get(TEXT).and_then(Value::as_object).cloned().unwrap_or(whole)
+    }
+
+    fn set_keys_of_language_model(&mut self, config: Value) {
+        let mut whole = Value::Object(keys(&self.config));
+        *(if whole[TEXT].is_object() { &mut whole[TEXT] } else { &mut whole }) = config;
+        self.config = Some(whole.to_string());
     }
 
     /// For a fork that changes the scaling of RoPE from `old`, and trains on sequences of `seq_len`.
     pub fn set_rope_scaling(&mut self, old: Option<RopeScaling>, new: Option<RopeScaling>, seq_len: usize) {
-        let mut config = keys(&self.config);
+        let mut config = self.keys_of_language_model();
         let scaling = new.map_or(json!({ "rope_type": "default" }), |it| json!(it));
         for name in ["rope_parameters", "rope_scaling"] {
             // The export has its own in place of an empty one.
             let Some(Value::Object(mut table)) = config.remove(name).filter(|it| *it != json!({})) else {
                 continue;
             };
-            table.retain(|key, _| ["rope_theta", "partial_rotary_factor"].contains(&key.as_str()));
+            table.retain(|key, _| {
+                ["rope_theta", "partial_rotary_factor"].contains(&key.as_str()) || key.starts_with("mrope_")
+            });
             config.insert(name.into(), joined(table.into(), scaling.clone()));
         }
         let stretched = scaling["original_max_position_embeddings"].as_f64().zip(scaling["factor"].as_f64());
         let stretched = stretched.map_or(0, |(context, factor)| (context * factor) as u64);
         let declared = config.get(CONTEXT).and_then(Value::as_u64).unwrap_or(0);
         config.insert(CONTEXT.into(), json!(declared.max(stretched).max(seq_len as u64)));
-        self.config = Some(Value::Object(config).to_string());
+        self.set_keys_of_language_model(config.into());
         if let Some(adapted) = &mut self.adapted {
             adapted.rope_scaling.get_or_insert(Vec::from_iter(old));
         }

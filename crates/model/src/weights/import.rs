@@ -344,6 +344,12 @@ impl ModelFolder {
         self
     }
 
+    /// The folder with its language model below `language_model` if it `nests`, and otherwise not, in names that follow a `prefix`.
+    pub(super) fn with_language_model(mut self, prefix: &str, nests: bool) -> Self {
+        super::state_dict::move_language_model(&mut self.tensors, prefix, nests);
+        self
+    }
+
     /// Some of the bytes of a tensor that the folder has.
     pub(super) fn bytes_of(&self, name: &str, bytes: Range<usize>) -> Result<Vec<u8>, FolderError> {
         let (shard, TensorInfo { data_offsets: (start, _), .. }) = self.tensors[name];

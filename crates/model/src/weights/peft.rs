@@ -18,17 +18,20 @@ pub struct AdapterGroup<'a> {
     vectors: usize,
     /// That of the routed experts.
     module: Option<String>,
+    /// See [`ModelLayout::interleaves_gate_and_up`].
+    interleaves: bool,
 }
 
 impl<'a> AdapterGroup<'a> {
     /// Those of a dense stage.
     pub fn of_stage(model: &'a ModelLayout, stage: usize) -> Self {
-        Self { layout: &model.stages[stage], vectors: 1, module: None }
+        Self { layout: &model.stages[stage], vectors: 1, module: None, interleaves: false }
     }
 
     /// Those of an MoE layer with so many `experts`.
     pub fn of_experts(model: &'a ModelLayout, layer: usize, experts: usize) -> Self {
-        Self { layout: model.expert_of(layer), vectors: experts, module: Some(model.experts_module(layer)) }
+        let (module, interleaves) = (Some(model.experts_module(layer)), model.interleaves_gate_and_up());
+        Self { layout: model.expert_of(layer), vectors: experts, module, interleaves }
     }
 
     /// The names and shapes of their tensors.
@@ -51,10 +54,19 @@ impl<'a> AdapterGroup<'a> {
         for adapter in self.layout.adapters() {
             let (middle, end) = (start + adapter.rank * adapter.inputs, start + adapter.values.len());
             values.extend(vectors().flat_map(|vector| &vector[start..middle]));
-            values.extend((middle..end).flat_map(|index| vectors().map(move |vector| vector[index])));
+            let of_b = self.order_of_b(adapter).map(|index| middle + index);
+            values.extend(of_b.flat_map(|index| vectors().map(move |vector| vector[index])));
             start = end;
         }
         values
+    }
+
+    /// The indices of the values of one vector's `B`, in PEFT's order.
+    pub(super) fn order_of_b(&self, adapter: &Adapter) -> impl Iterator<Item = usize> + use<> {
+        let (rank, rows) = (adapter.rank, adapter.matrix.len() / adapter.inputs);
+        let matrices = if self.interleaves && adapter.matrix.start == 0 { 2 } else { 1 };
+        let ours = (0..rows).map(move |row| row % matrices * (rows / matrices) + row / matrices);
+        ours.flat_map(move |row| row * rank..(row + 1) * rank)
     }
 }
 
@@ -69,7 +81,13 @@ pub fn adapter_config_json(model: &ModelLayout, lora: &LoraConfig, base: &Path) 
         Vec::from_iter(model.stages.iter().flat_map(Layout::adapters).map(|adapter| &adapter.module));
     let (mut parameters, mut ranks, mut alphas) = (Vec::new(), Map::new(), Map::new());
     for Adapter { module, rank, .. } in model.expert_of(0).adapters() {
-        parameters.push(format!("experts.{module}"));
+        if model.is_nested() {
+            // PEFT then fails on the language model alone, where it would otherwise find these and leave them at zero.
+            let layers = 0..model.stages.len() - 1;
+            parameters.extend(layers.map(|layer| format!("{}.{module}", model.experts_module(layer))));
+        } else {
+            parameters.push(format!("experts.{module}"));
+        }
         if *rank != lora.rank {
             ranks.insert(module.clone(), json!(rank));
             alphas.insert(module.clone(), json!(lora.alpha() * (rank / lora.rank) as f64));

@@ -9,18 +9,22 @@ use safetensors::tensor::TensorInfo;
 
 use super::TensorList;
 use crate::ModelConfig;
-use crate::families::Tensors;
+use crate::families::{Stacking, Tensors};
 
 /// Where a model with more than text has its language model.
 const NESTED: &str = "model.language_model.";
 
 /// Gives such `tensors`, each of which has the number of its shard, the names and the shapes of the published form.
 pub(super) fn publish(tensors: &mut BTreeMap<String, (usize, TensorInfo)>, model: &ModelConfig) {
-    let Tensors { block, router, expert: [gate, up, down], stacks_experts, bias, .. } =
+    let Tensors { root, block, router, expert: [gate, up, down], stacking, bias, .. } =
         model.family().class().tensors;
     let ModelConfig { experts, expert_width: width, hidden, .. } = *model;
+    // A language model that was loaded by itself from a folder with more than text is saved under that folder's names.
+    if root != Tensors::NESTED_ROOT {
+        move_language_model(tensors, "", false);
+    }
     let blocks = (model.dense_layers..model.layers).flat_map(|layer| {
-        [block, Tensors::USUAL.block].map(|own| [own, block].map(|it| format!("model.layers.{layer}.{it}")))
+        [block, Tensors::USUAL.block].map(|own| [own, block].map(|it| format!("{root}.layers.{layer}.{it}")))
     });
     for [own, published] in blocks {
         let mut replace = |name: &str, parts: Vec<String>, shapes| {
@@ -31,9 +35,9 @@ pub(super) fn publish(tensors: &mut BTreeMap<String, (usize, TensorInfo)>, model
             ("experts.gate_up_proj", &[gate, up][..], [width, hidden]),
             ("experts.down_proj", &[down], [hidden, width]),
         ] {
-            if stacks_experts {
+            if stacking == Stacking::Modules {
                 replace(name, vec![format!("{}.weight", projections[0])], None);
-            } else {
+            } else if stacking == Stacking::None {
                 let of_expert =
                     |expert| projections.iter().map(move |it| format!("experts.{expert}.{it}.weight"));
                 let shapes = ([experts, projections.len() * rows, columns], [rows, columns]);
@@ -45,6 +49,23 @@ pub(super) fn publish(tensors: &mut BTreeMap<String, (usize, TensorInfo)>, model
         }
         if let Some((bias, _)) = bias {
             replace(&format!("gate.{bias}"), vec![bias.into()], None);
+        }
+    }
+}
+
+/// Moves the language model's tensors, whose names follow a `prefix`, below `language_model` or else out of it.
+pub(super) fn move_language_model(
+    tensors: &mut BTreeMap<String, (usize, TensorInfo)>,
+    prefix: &str,
+    nests: bool,
+) {
+    let [from, to] = if nests { ["model.", NESTED] } else { [NESTED, "model."] };
+    for name in Vec::from_iter(tensors.keys().cloned()) {
+        let rest = name.strip_prefix(prefix).and_then(|it| it.strip_prefix(from));
+        if let Some(rest) =
+            rest.filter(|it| ["layers.", "embed_tokens.", "norm."].iter().any(|part| it.starts_with(part)))
+        {
+            replace(tensors, &name, vec![format!("{prefix}{to}{rest}")], None);
         }
     }
 }

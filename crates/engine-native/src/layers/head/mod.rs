@@ -8,6 +8,7 @@
 
 mod exact;
 mod sampled;
+mod softcap;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ use trimtab_numerics::{
 };
 
 use super::linear::{Place, Run, TILE_ROWS};
+use super::tile::copy;
 use super::{softmax, with_scratch};
 use crate::loader::{Linear, Loader, Part};
 use crate::model::Model;
@@ -93,6 +95,8 @@ pub(crate) struct Scratch {
     tile: Matrix,
     /// A few of its rows' exponentials, before they are rounded.
     powers: Matrix,
+    /// Of its cap, if the logits have one.
+    slopes: Matrix,
 }
 
 /// A band of tokens after the forward pass.
@@ -186,7 +190,10 @@ impl Model {
         let mut logits = vec![0.0; hidden_td.len() / self.config.hidden * self.vocab];
         self.norm_band(weights, hidden_td, &mut scratch.band);
         let (normed, head) = (scratch.band.normed_rows.all(), weights.head.forward.all());
-        self.logits.multiply(normed, head, ViewMut::new(&mut logits, self.vocab));
+        let mut rows = scratch.tile.shaped(logits.len() / self.vocab, self.vocab);
+        self.logits.multiply(normed, head, rows.view_mut());
+        self.cap(rows.view_mut(), &mut scratch.slopes);
+        copy(rows.view(), ViewMut::new(&mut logits, self.vocab));
         logits
     }
 
@@ -254,7 +261,7 @@ impl Model {
                 gains_t[token] = gain as f32;
             }
             // Taken from a rounded probability near 1, this would lose all of its digits.
-            d_targets_t[token] = (gain * math::exp(-loss) - 1.0) as f32;
+            d_targets_t[token] = ((gain * math::exp(-loss) - 1.0) * self.slope_at(d_targets_t[token])) as f32;
             loss as f32
         };
         losses.row_mut(0).iter_mut().enumerate().for_each(|(token, it)| *it = loss(token));
@@ -285,6 +292,7 @@ impl Model {
                         );
                         exponentials.prefetch_during_products(rows.clone());
                         self.logits.multiply(normed_rows.rows(rows.clone()), weights, logits.view_mut());
+                        let slopes = self.cap(logits.view_mut(), &mut scratch.head.slopes);
                         for (row, column) in targets_among(&targets_t[rows.clone()], &words) {
                             target_logits_t.lock()[rows.start + row] = logits.row(row)[column];
                         }
@@ -293,7 +301,15 @@ impl Model {
                             let mut powers = scratch.head.powers.shaped(few.len(), words.len());
                             overwrite_twice(|| {
                                 let results = [&mut largest[first..], &mut totals[first..]];
-                                dispatch!(self.path(), exponentiate(&mut logits, &mut powers, results))
+                                let has_changed =
+                                    dispatch!(self.path(), exponentiate(&mut logits, &mut powers, results));
+                                if let Some(slopes) = &slopes {
+                                    dispatch!(
+                                        self.path(),
+                                        softcap::multiply(powers.view_mut(), slopes.rows(few.clone()))
+                                    );
+                                }
+                                has_changed
                                     | (training && exponentials.write_once(self.path(), first, powers.view()))
                             });
                         }
