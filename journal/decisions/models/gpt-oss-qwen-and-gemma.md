@@ -1,0 +1,75 @@
+# gpt-oss, Qwen3.5 and Gemma 4 in the built-in engine
+
+## The problem
+
+Three of the most downloaded models with experts ran only in the PyTorch engine. That has no pipeline and no adapters, and every host holds all dense weights: about 85 GiB for gpt-oss-20b, by the planner.
+Unlike [the earlier families](families.md), these need new arithmetic, and their layers differ from each other.
+
+## Layers that differ
+
+Attention read its sizes from the one `ModelConfig` in dozens of places. We could have passed a layer's sizes to all of those. Instead `ModelConfig::of_type` gives the model in which every layer has one type,
+and the engine keeps a `Model` for each type, to which attention switches at its three entries. The heads' code did not change, and the planner's sums became sums over such configurations.
+
+- **A window** is only another first key for each query, like the document mask's, so masked tiles were skipped already.
+- **A sink** only adds to a softmax's total. The other logits' backward pass is then unchanged, and the sink's gradient is its probability times the product of the result with its gradient.
+- **Linear attention** poses as heads whose queries are all that is projected for one key head. So it shares the storage, the output projection, recomputing and the checksums.
+
+## gpt-oss's experts
+
+They are published transposed, with gate and up values in turns. Keeping that order would have made import a copy, and needed a second form of the loader, the weights' gradients, adapters and Muon.
+We keep the usual order, and permute one expert at a time on the way in and out. The digest is taken in the published order. Only the `B` of an adapter needed the same.
+An export reads each expert four times, once for each of its stacked tensors.
+
+## The delta rule
+
+Kernels for GPUs take 64 tokens at a time, to turn the rule into matrix products. Counted for heads of 128 by 128, that is about 300,000 multiply-adds a token forward and backward, in products so small that packing them would dominate.
+Token by token it is 330,000 operations with recomputing, all in a strip of 32 KB that stays in the first-level cache. It is also exactly causal, and stops at a document with a decay of zero. We built only that one.
+
+The backward pass stores no state for each token. The gradient of the state goes back by itself, and the sums along its rows take the same kernel on transposes.
+The gradient of a decay's logarithm is the product of the state with its gradient, which changes from one token to the next by two dot products. It is taken exactly at each tile, so rounding adds up over 128 tokens at most.
+
+| One head and tile, on Ice Lake | Microseconds | Over the time of its multiply-adds at the peak |
+|---|---|---|
+| Forward | 149 | 1.58 |
+| The state's gradient | 154 | 1.64 |
+| The queries' and keys' gradients | 299 | 1.59 |
+
+These are the best of 300 runs of each kernel alone with AVX-512. With AVX2 they took 244, 223 and 381. Like all arithmetic in floats, each runs twice in a job.
+Two savings were counted and not built. Keeping the errors and outputs would save a fifth, for 16 KB more a token in Qwen3.6. Folding the decay into a scalar would save a quarter of the operations, but no stores.
+
+## Gemma's layer
+
+The experts' output passes two norms before it is added, so its gradient is not the hidden states'. The step asks for that gradient in a call that has no weights.
+We did not change the engine's interface. A pass keeps three small vectors and both outputs, and computes the gradient when it is asked. The backward pass computes it again, which also checks it.
+
+The cap on the logits needed no backward pass. The exponentials that wait for it are multiplied by the cap's slope, and a sample of those stays unbiased.
+`layer_scalar` is a buffer in transformers, so the optimizer skips it. From random weights `router.scale` starts at the root of the width, and not at 1, so that the router has the inputs of any other family's.
+
+## Checking it
+
+The families joined the tests of the earlier ones: ten steps beside transformers on three hosts, adapters beside PEFT, slopes of the loss, every instruction set, shared loops, causal pieces, and wrong instructions.
+No published weights could be downloaded, and the published files' keys were written from memory.
+
+All of gpt-oss agreed at once. The random Qwen models missed the tolerance of 1e-4 from their second to sixth step. We suspected the decay's gradient, which is a running difference. A control in transformers alone showed otherwise.
+These are the distances of its logits in float32 from those in float64:
+
+| Model | Step 1 | Step 4 | Step 10 |
+|---|---|---|---|
+| One Qwen3.5 with `A_log` near 0 | 2.9e-6 | 3.0e-4 | 4.2e-2 |
+| The same with `A_log` near -2 and an epsilon of 1e-3 | 6.6e-7 | 1.3e-6 | 9.7e-7 |
+
+A head that forgets at once outputs its own value times one dot product, and the norm of that is nearly a sign. The random models now have the second form, and the tolerances are as they were. We changed both things together.
+Seeds 2 and 3, which CI does not take, still stray by 5.5e-5 and 2e-4 from themselves.
+
+Three things in transformers are easy to miss. Gemma's whole class cannot run without a `pad_token_id`. Qwen's cache cannot if no layer has keys, so a new model's last layer has full attention.
+And PEFT does not translate names between a whole class and its language model: it warns, and leaves the adapters at zero. We read either form, and export full paths, on which PEFT fails for the wrong class.
+
+## At their real sizes
+
+`--dry-run` for 128 hosts of 8 threads and 25 GiB, with 4,194,304 tokens a step in sequences of 4,096, took under half a second each. All three get whole layers. The figures are the planner's, and no such job was run.
+
+| Model | Parameters | Memory of a host |
+|---|---|---|
+| gpt-oss-20b | 20,914,757,184 | 24.4 GiB |
+| Qwen3.6-35B-A3B | 34,660,610,688 | 23.9 GiB |
+| Gemma 4 26B-A4B | 25,233,141,790 | 23.9 GiB |
