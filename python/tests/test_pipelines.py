@@ -3,6 +3,7 @@
 import sysconfig
 from pathlib import Path
 
+import pytest
 import torch
 import transformers
 
@@ -44,3 +45,24 @@ def test_a_pipeline_gives_the_weights_of_one_stage(tmp_path):
             fork.export(tmp_path / f"out{stages}")
             weights.append((tmp_path / f"out{stages}" / "model.safetensors").read_bytes())
     assert weights[0] == weights[1]
+
+
+@pytest.fixture(scope="module")
+def pool_and_data(tmp_path_factory):
+    root = tmp_path_factory.mktemp("families")
+    trimtab.prepare(root / "data", {"code": Path(sysconfig.get_path("stdlib")) / "email"})
+    with trimtab.Cluster(root / "pool", hosts=4) as pool:
+        yield pool, root / "data"
+
+
+@pytest.mark.parametrize("family", ["gpt_oss", "qwen3_5_moe", "gemma4"])
+def test_layers_of_several_types_have_the_digests_of_one_host_in_either_pipeline(pool_and_data, family):
+    pool, data = pool_and_data
+    job = {"steps": 2, "tokens_per_step": 4096, "eval.tokens": 256, "data.path": data}
+    job |= {"model": {"family": family, "layers": 2, "seq_len": 32, "experts": 4, "expert_width": 32}}
+    job |= {"parallelism.microbatch_tokens": 64}
+    alone = list(pool.submit(job, hosts=1).wait(timeout=600).steps().digest)
+    for key, value in {"pipeline_stages": 2, "whole_layers": True}.items():
+        keys = job | {f"parallelism.{key}": value}
+        assert pool.estimate(keys, hosts=4)["plan"][key] == value
+        assert list(pool.submit(keys, hosts=4).wait(timeout=600).steps().digest) == alone
