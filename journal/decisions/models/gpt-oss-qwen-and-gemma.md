@@ -73,3 +73,15 @@ And PEFT does not translate names between a whole class and its language model: 
 | gpt-oss-20b | 20,914,757,184 | 24.4 GiB |
 | Qwen3.6-35B-A3B | 34,660,610,688 | 23.9 GiB |
 | Gemma 4 26B-A4B | 25,233,141,790 | 23.9 GiB |
+
+## Against transformers
+
+`bench/against_transformers.py --f32 --tokens 4096 --rounds 2`, on one core of a crowded Ice Lake for each family, with the dev profile. The models are 768 wide, with two or four layers. These are seconds a step by the wall clock, and both sides took turns.
+
+| Family | Ours | transformers | Ratio |
+|---|---|---|---|
+| gpt-oss | 10.0 and 8.7 | 34.8 and 26.7 | 3.5 and 3.1 |
+| Qwen3.5 | 18.6 and 18.4 | 43.0 and 38.0 | 2.3 and 2.1 |
+| Gemma 4 | 12.2 and 11.3 | 45.5 and 36.1 | 3.7 and 3.2 |
+
+That processor has no instructions for bfloat16, so transformers ran in float32. Where it has them the ratios will be lower, and we did not measure that. Ours has its default arithmetic of integers and a sampled head.
