@@ -85,6 +85,17 @@ def draws_are_seeded():
     torch.manual_seed(int(os.environ.get("TRIMTAB_TEST_SEED", "1")))
 
 
+@pytest.fixture(autouse=True)
+def the_compiler_forgets_each_tests_model():
+    """A worker has one module named `model` in its life, and dynamo keeps the first that it meets, even through a reset."""
+    yield
+    if compiler := sys.modules.get("torch._dynamo.symbolic_convert"):
+        compiler._import_module.cache_clear()
+        for name, module in list(sys.modules.items()):
+            if name.startswith("trimtab."):
+                vars(module).pop("__import_model", None)
+
+
 @pytest.fixture
 def shell_env():
     """An environment in which `trimtab` and `python` are the ones under test."""
