@@ -174,13 +174,6 @@ impl Left {
         self.all()
     }
 
-    /// Replaces the contents of both this and `right`.
-    #[inline]
-    pub fn pack_both(&mut self, products: Products, matrix: View, right: &mut Right) -> LeftView<'_> {
-        right.reshape(products, matrix.height(), matrix.width());
-        self.pack_beside(products, matrix, right, 0)
-    }
-
     #[inline(always)]
     fn reshape(&mut self, products: Products, matrix: View) -> Place<'_> {
         let shape = Shape { is_left: true, ..Shape::new(products, matrix.height(), matrix.width()) };

@@ -108,7 +108,8 @@ fn transposed(values: &[f32], width: usize) -> Vec<f32> {
 fn both_ways(products: Products, rows: &[f32], columns: &[f32], depth: usize) -> [Vec<f32>; 2] {
     let (m, n) = (rows.len() / depth, columns.len() / depth);
     let (mut left, mut right, mut a_t, mut b_t) = <(Left, Right, Right, Right)>::default();
-    left.pack_both(products, View::new(&transposed(columns, depth), n), &mut right);
+    right.reshape(products, depth, n);
+    left.pack_beside(products, View::new(&transposed(columns, depth), n), &mut right, 0);
     left.pack(products, View::new(rows, depth));
     a_t.reshape_as_left(products, depth, m);
     a_t.pack_rows(products, 0, View::new(&transposed(rows, depth), m));
