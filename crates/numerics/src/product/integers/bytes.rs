@@ -19,7 +19,7 @@
 
 use super::multipliers::ByteSums;
 use super::packing::{Room, SHIFTER, STRIP_STEP, padded_to, room_for_rows, transpose_runs};
-use super::tiles::load;
+use super::tiles::{load, opaque_address};
 use super::{BLOCK_WORDS, HALF, SPAN};
 use crate::prefetch::prefetch_line;
 use crate::product::Rounding;
@@ -407,18 +407,6 @@ fn rotate_columns<V: Vector>(format: Format, part: View, rotated: &mut Rotated, 
         }
     }
     sizes
-}
-
-/// The same address, of which the compiler then knows nothing.
-#[inline(always)]
-fn opaque_address(address: *const f32) -> *const f32 {
-    let mut bits = address.addr();
-    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
-    // SAFETY: it is only a comment.
-    unsafe {
-        std::arch::asm!("/* {} */", inout(reg) bits, options(pure, nomem, nostack, preserves_flags))
-    };
-    address.with_addr(bits)
 }
 
 /// The signs and the first three levels, for one byte of the eight words that they mix with the word `first`.

@@ -13,6 +13,7 @@
 //! - A product that fails it does not return, so no caller can forget to look.
 #![allow(clippy::needless_range_loop)]
 
+use std::mem::MaybeUninit;
 use std::ops::Range;
 
 use super::SPAN_BLOCKS_MAX;
@@ -80,6 +81,8 @@ pub(super) struct Check {
     pub by_column: [f32; PANEL],
     /// The bits in which any two results that should be equal have differed.
     pub differences: [f32; LANES],
+    /// Tile by tile, the sums over the slices so far. The checksum covers them, since it takes only finished sums.
+    pub partial_sums: MaybeUninit<[[f32; PANEL]; PANEL]>,
 }
 
 impl Check {
@@ -90,6 +93,7 @@ impl Check {
             of_rows: [0.0; PANEL],
             by_column: [0.0; PANEL],
             differences: [0.0; LANES],
+            partial_sums: MaybeUninit::uninit(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The outer loops of a product of integers, which cut it into *pieces*: a panel of rows times a panel of columns, over one span.
 //!
-//! Between spans a sum rests in `out`, so the order of the loops changes no bit.
+//! A long span goes by *slices*, between which its sums wait as integers. Between spans a sum rests in `out`, so the order of the loops changes no bit.
 
 use std::ops::Range;
 
@@ -16,6 +16,8 @@ use crate::{Matrix, Path, Vector, ViewMut, dispatch, tiles, with_room};
 /// So many words of so many rows of the left factor stay in the second-level cache while the right one streams past.
 const CACHED_WORDS: usize = 256;
 const CACHED_ROWS: usize = 256;
+/// So many words of a panel of columns fill half of the smallest first-level caches.
+const SLICE_WORDS: usize = 64;
 
 /// All that the outer loops need of a [`Multiplier`], so that they are compiled once.
 #[derive(Clone, Copy)]
@@ -40,93 +42,97 @@ pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, out: ViewMut,
 
 fn by_pieces(kernel: Kernel, left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
     let (a, b, upcoming, path) = (left.shape, right.shape, &*Upcoming::of_this_thread(), Path::chosen());
-    let (mut left_room, mut right_room, step, check) =
-        (None, None, a.rounding.span() / SPAN, &mut Check::new());
+    let (mut left_room, mut right_room, check) = (None, None, &mut Check::new());
+    let (span_sections, slice_sections) = (a.rounding.span() / SPAN, SLICE_WORDS * a.values_per_word / SPAN);
+    let blocks_of = |sections: &Range<usize>| match kernel.sums {
+        Some(_) => (sections.len(), 0),
+        None => blocks_and_rest(words_in(&a, sections.start)),
+    };
     for cached in tiles(a.depth.div_ceil(SPAN), CACHED_WORDS * a.values_per_word / SPAN) {
         for band in tiles(a.outer, CACHED_ROWS) {
             for columns in tiles(b.outer, PANEL) {
-                for row in band.clone().step_by(PANEL) {
-                    let (rows, mut sections) = (row..band.end.min(row + PANEL), 0..cached.start);
-                    while sections.end < cached.end {
-                        sections = sections.end..cached.end.min(sections.end + step);
-                        let (blocks, rest) = match kernel.sums {
-                            Some(_) => (sections.len(), 0),
-                            None => blocks_and_rest(words_in(&a, sections.start)),
-                        };
-                        // A panel comes from memory for its first use, and its first rows would wait for it.
-                        let [section, next_row, next_column] = if sections.end < cached.end {
-                            [sections.end, row, columns.start]
-                        } else if rows.end < band.end {
-                            [cached.start, rows.end, columns.start]
-                        } else if columns.end < b.outer {
-                            [cached.start, band.start, columns.end]
-                        } else if band.end < a.outer {
-                            [cached.start, band.end, 0]
-                        } else if cached.end * SPAN < a.depth {
-                            [cached.end, 0, 0]
-                        } else {
-                            // The caller often goes on with the next columns.
-                            [0, 0, columns.end]
-                        };
-                        let next = [
-                            (next_column == 0).then(|| next_of(&left, section, next_row)),
-                            next_row
-                                .is_multiple_of(CACHED_ROWS)
-                                .then(|| next_of(&right, section, next_column)),
-                        ];
+                for rows in runs_of(&band, PANEL) {
+                    // A panel comes from memory for its first use, and its first rows would wait for it.
+                    let after_piece = if rows.end < band.end {
+                        [cached.start, rows.end, columns.start]
+                    } else if columns.end < b.outer {
+                        [cached.start, band.start, columns.end]
+                    } else if band.end < a.outer {
+                        [cached.start, band.end, 0]
+                    } else if cached.end * SPAN < a.depth {
+                        [cached.end, 0, 0]
+                    } else {
+                        // The caller often goes on with the next columns.
+                        [0, 0, columns.end]
+                    };
+                    for span in runs_of(&cached, span_sections) {
                         let sides = [
-                            Side::of(
-                                &left,
-                                sections.start,
-                                &rows,
-                                Sums::of(&left, &sections, row, &mut left_room),
-                            ),
-                            Side::of(
-                                &right,
-                                sections.start,
-                                &columns,
-                                Sums::of(&right, &sections, columns.start, &mut right_room),
-                            ),
+                            Side::of(&left, span.start, &rows, Sums::of(&left, &span, rows.start, &mut left_room)),
+                            Side::of(&right, span.start, &columns, Sums::of(&right, &span, columns.start, &mut right_room)),
                         ];
-                        let tiles = Tiles {
-                            words: [(&left, &rows), (&right, &columns)].map(|(factor, outer)| {
-                                words_of(factor, sections.start, outer, blocks + usize::from(rest > 0))
-                            }),
-                            scales: [sides[0].scales.as_ptr(), sides[1].scales.as_ptr()],
-                            is_transposed: a.word_step > 1,
-                            left_block_step: a.block_step,
-                            blocks,
-                            rest,
-                            start: [0; 2],
-                            end: [0; 2],
-                            is_wide: columns.len() > PANEL / 2,
-                            out: std::ptr::null_mut(),
-                            stride: 0,
-                            resume: resume || sections.start > 0,
-                            fetches_out: sections.start == cached.start && (resume || sections.start > 0),
-                            next,
-                            upcoming,
-                        };
-                        dispatch!(path, Check::begin(check, &sides, kernel.sums, blocks));
-                        kernel.cover(tiles, out.part_mut(rows.clone(), columns.clone()), check);
+                        let (resume, mut earlier_blocks) = (resume || span.start > 0, 0);
+                        dispatch!(path, Check::begin(check, &sides, kernel.sums, blocks_of(&span).0));
+                        for slice in runs_of(&span, slice_sections) {
+                            let (blocks, rest) = blocks_of(&slice);
+                            let [section, next_row, next_column] = match slice.end < cached.end {
+                                true => [slice.end, rows.start, columns.start],
+                                false => after_piece,
+                            };
+                            let words = |factor, outer| words_of(factor, slice.start, outer, blocks + usize::from(rest > 0));
+                            let tiles = Tiles {
+                                words: [words(&left, &rows), words(&right, &columns)],
+                                scales: [sides[0].scales.as_ptr(), sides[1].scales.as_ptr()],
+                                is_transposed: a.word_step > 1,
+                                left_block_step: a.block_step,
+                                blocks,
+                                rest,
+                                earlier_blocks,
+                                is_last: slice.end == span.end,
+                                start: [0; 2],
+                                end: [0; 2],
+                                is_wide: columns.len() > PANEL / 2,
+                                out: std::ptr::null_mut(),
+                                stride: 0,
+                                resume,
+                                fetches_out: resume && span.start == cached.start && slice.end == span.end,
+                                next: [
+                                    (next_column == 0).then(|| next_of(&left, section, next_row)),
+                                    next_row.is_multiple_of(CACHED_ROWS).then(|| next_of(&right, section, next_column)),
+                                ],
+                                upcoming,
+                            };
+                            kernel.cover(tiles, out.part_mut(rows.clone(), columns.clone()), check);
+                            earlier_blocks += blocks;
+                            // After their last use, the words are still in the first-level cache.
+                            if columns.end == b.outer {
+                                audit(&left, slice.clone(), rows.start);
+                            }
+                            if rows.end == a.outer {
+                                audit(&right, slice, columns.start);
+                            }
+                        }
                         // Integers that come from a NaN may be any, and their sums overflow. The step is refused anyway.
-                        if !dispatch!(path, Check::passes(check, &sides, sections.len()))
+                        if !dispatch!(path, Check::passes(check, &sides, span.len()))
                             && !sides.iter().any(Side::has_nan)
                         {
                             std::panic::resume_unwind(Box::new(WrongProduct));
-                        }
-                        // After their last use, the words are still in the first-level cache.
-                        if columns.end == b.outer {
-                            audit(&left, sections.clone(), row);
-                        }
-                        if rows.end == a.outer {
-                            audit(&right, sections.clone(), columns.start);
                         }
                     }
                 }
             }
         }
     }
+}
+
+/// `whole` in runs of `len`; the last may be short.
+#[inline(always)]
+fn runs_of(whole: &Range<usize>, len: usize) -> impl Iterator<Item = Range<usize>> + use<> {
+    let (mut start, end) = (whole.start, whole.end);
+    std::iter::from_fn(move || {
+        let run = start..end.min(start + len);
+        start = run.end;
+        (!run.is_empty()).then_some(run)
+    })
 }
 
 /// Those of one span of a panel.
@@ -156,6 +162,11 @@ impl Kernel {
         let (height, width, tile_width) =
             (out.height(), out.width(), width_of(self.has_many_registers, tiles.is_wide));
         let whole = [height / ROWS * ROWS, width & !(tile_width - 1)];
+        if !tiles.is_last {
+            tiles.end = [height, width];
+            // SAFETY: as below, and it leaves `out` alone.
+            return unsafe { (self.run)(&tiles, check) };
+        }
         let mut run = |tiles: &mut Tiles, start: [usize; 2], out: ViewMut| {
             assert!((out.height() - 1) * out.stride + out.width() <= out.values.len());
             (tiles.start, tiles.end) = (start, [start[0] + out.height(), start[1] + out.width()]);

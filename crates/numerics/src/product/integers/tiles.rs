@@ -16,7 +16,7 @@ use crate::{LANES, Vector};
 
 pub(super) const ROWS: usize = 4;
 
-/// Some whole tiles of a panel of rows times a panel of columns, over one span.
+/// Some whole tiles of a panel of rows times a panel of columns, over one slice of a span.
 #[derive(Clone, Copy)]
 pub(super) struct Tiles<'a> {
     /// Of the left factor's panel, and of the right one's.
@@ -28,6 +28,10 @@ pub(super) struct Tiles<'a> {
     pub blocks: usize,
     /// Words after the blocks.
     pub rest: usize,
+    /// Those of the span's earlier slices, whose sums wait in [`Check::partial_sums`].
+    pub earlier_blocks: usize,
+    /// Whether it is the span's last slice. No other touches `out`.
+    pub is_last: bool,
     /// The first row and column within the panels, and those after the last.
     pub start: [usize; 2],
     pub end: [usize; 2],
@@ -116,10 +120,12 @@ impl Tiles<'_> {
             loop {
                 // SAFETY: the caller's promise.
                 unsafe {
-                    let sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>([row, column], check);
-                    match self.resume {
-                        true => self.finish::<M, VECTORS, true>(sums, [row, column], corner, check),
-                        false => self.finish::<M, VECTORS, false>(sums, [row, column], corner, check),
+                    let waiting = check.partial_sums.as_mut_ptr().cast::<f32>().add(row * PANEL + column * ROWS).cast();
+                    let sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>([row, column], waiting, check);
+                    match (self.is_last, self.resume) {
+                        (false, _) => waiting.write(sums),
+                        (true, true) => self.finish::<M, VECTORS, true>(sums, [row, column], corner, check),
+                        (true, false) => self.finish::<M, VECTORS, false>(sums, [row, column], corner, check),
                     }
                 }
                 (column, corner) = (column + VECTORS * LANES, corner.wrapping_add(VECTORS * LANES));
@@ -161,11 +167,12 @@ impl Tiles<'_> {
     ///
     /// # Safety
     ///
-    /// The factors hold the tile at `row` and `column`.
+    /// The factors hold the tile at `row` and `column`, and any earlier slice has left its sums in `waiting`.
     #[inline(always)]
     unsafe fn sums<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
         &self,
         [row, column]: [usize; 2],
+        mut waiting: *const [[M::V; VECTORS]; ROWS],
         check: &Check,
     ) -> [[M::V; VECTORS]; ROWS] {
         let in_halves = matches!(M::BYTES, Some(ByteSums::Halves));
@@ -173,21 +180,12 @@ impl Tiles<'_> {
         unsafe {
             let (mut left, mut right) = (self.words[0].add(row * ROW_STEP), self.words[1].add(column));
             // Halves of words hold only one block's sums. Those of earlier blocks wait in memory.
-            let (mut round, mut earlier) = (0, MaybeUninit::<[[M::V; VECTORS]; ROWS]>::uninit());
+            let (mut block, mut earlier) = (self.earlier_blocks, MaybeUninit::uninit());
             loop {
-                let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
-                for i in 0..if M::BYTES.is_some() { ROWS } else { M::CROSSED_ROWS } {
-                    let [of_rows, of_columns] = check.offsets.get_unchecked(if in_halves {
-                        round
-                    } else {
-                        usize::from(i < M::CROSSED_ROWS)
-                    });
-                    for j in 0..VECTORS {
-                        // Read anew for each sum, so that one flipped register cannot give several the same error.
-                        let of_column = load(of_columns.as_ptr(), column + j * LANES);
-                        sums[i][j] = M::add_offsets(of_column, splat(of_rows.as_ptr(), row + i)).opaque();
-                    }
-                }
+                let mut sums = match in_halves || block == 0 {
+                    true => offsets::<M, VECTORS>(check, block, [row, column]),
+                    false => *waiting,
+                };
                 for _ in 0..if in_halves { 1 } else { self.blocks } {
                     add_block::<M, VECTORS, ROW_STEP, WORD_STEP>(&mut sums, [left, right]);
                     (left, right) =
@@ -196,22 +194,21 @@ impl Tiles<'_> {
                 for word in 0..if M::BYTES.is_some() { 0 } else { self.rest } {
                     add_word::<M, VECTORS, ROW_STEP, WORD_STEP, false>(&mut sums, [left, right], word);
                 }
-                for i in 0..ROWS {
+                for i in 0..if in_halves || self.is_last { ROWS } else { 0 } {
                     for j in 0..VECTORS {
                         sums[i][j] = M::whole(sums[i][j]);
                     }
                 }
-                for i in 0..if round > 0 { ROWS } else { 0 } {
+                for i in 0..if in_halves && block > 0 { ROWS } else { 0 } {
                     for j in 0..VECTORS {
-                        sums[i][j] = sums[i][j].add_integers(earlier.assume_init_ref()[i][j]);
+                        sums[i][j] = sums[i][j].add_integers((*waiting)[i][j]);
                     }
                 }
-                round += 1;
-                if !in_halves || round == self.blocks {
+                block += 1;
+                if !in_halves || block == self.earlier_blocks + self.blocks {
                     return sums;
                 }
-                earlier.write(sums);
-                black_box(&mut earlier);
+                waiting = black_box(earlier.write(sums));
             }
         }
     }
@@ -232,12 +229,16 @@ impl Tiles<'_> {
         // SAFETY: the caller's promise.
         unsafe {
             let mut tile = Tile::<M, RESUME> {
-                scales: [self.scales[0].add(row), self.scales[1].add(column)],
-                of_rows: check.of_rows.as_ptr().add(row),
+                scales: [opaque_address(self.scales[0].add(row)), opaque_address(self.scales[1].add(column))],
+                of_rows: opaque_address(check.of_rows.as_ptr().add(row)),
                 by_column: check.by_column.as_mut_ptr().add(column),
                 differences: M::V::load(&check.differences),
-                out,
-                stride: self.stride,
+                out: [
+                    out,
+                    opaque_address(out.add(self.stride)).cast_mut(),
+                    opaque_address(out.add(2 * self.stride)).cast_mut(),
+                    opaque_address(out.add(3 * self.stride)).cast_mut(),
+                ],
             };
             // Unrolled by hand, since the compiler would keep the loop and move the sums to memory for it.
             tile.scale_column::<VECTORS, 0>(&sums);
@@ -249,6 +250,46 @@ impl Tiles<'_> {
     }
 }
 
+/// What the sums of the tile at `row` and `column` start from. Only sums in halves have any for a later `block`.
+///
+/// # Safety
+///
+/// The tile lies within its piece, and the block within its span.
+#[inline(always)]
+unsafe fn offsets<M: Multiplier, const VECTORS: usize>(
+    check: &Check,
+    block: usize,
+    [row, column]: [usize; 2],
+) -> [[M::V; VECTORS]; ROWS] {
+    let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
+    // SAFETY: the caller's promise.
+    unsafe {
+        let first = check.offsets.as_ptr().add(block).cast::<f32>();
+        let (of_rows, of_columns) = (opaque_address(first.add(row)), opaque_address(first.add(PANEL + column)));
+        for i in 0..if M::BYTES.is_some() { ROWS } else { M::CROSSED_ROWS } {
+            let form = usize::from(i < M::CROSSED_ROWS) * 2 * PANEL;
+            for j in 0..VECTORS {
+                // Read anew for each sum, so that one flipped register cannot give several the same error.
+                sums[i][j] = M::add_offsets(load(of_columns, form + j * LANES), splat(of_rows, form + i)).opaque();
+            }
+        }
+    }
+    sums
+}
+
+/// The same address, of which the compiler then knows nothing. So it uses no index with it, which costs Intel's
+/// processors a further operation, and derives no further addresses that it would keep in memory.
+#[inline(always)]
+pub(super) fn opaque_address(address: *const f32) -> *const f32 {
+    let mut bits = address.expose_provenance();
+    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+    // SAFETY: it is only a comment.
+    unsafe {
+        std::arch::asm!("/* {} */", inout(reg) bits, options(pure, nomem, nostack, preserves_flags))
+    };
+    std::ptr::with_exposed_provenance(bits)
+}
+
 /// One that is being finished. Each pointer is to its own first row or column.
 struct Tile<M: Multiplier, const RESUME: bool> {
     /// Of its rows, and of its columns.
@@ -257,8 +298,8 @@ struct Tile<M: Multiplier, const RESUME: bool> {
     of_rows: *const f32,
     by_column: *mut f32,
     differences: M::V,
-    out: *mut f32,
-    stride: usize,
+    /// For each row.
+    out: [*mut f32; ROWS],
 }
 
 impl<M: Multiplier, const RESUME: bool> Tile<M, RESUME> {
@@ -296,7 +337,7 @@ impl<M: Multiplier, const RESUME: bool> Tile<M, RESUME> {
     unsafe fn scale_twice(&mut self, sum: M::V, [row, column]: [usize; 2], weighted: &mut M::V) {
         // SAFETY: the caller's promise.
         unsafe {
-            let line = self.out.add(row * self.stride + column);
+            let line = self.out[row].add(column);
             let result = self.scale(sum, [row, column], line).opaque();
             let sum = sum.opaque();
             *weighted = weighted.add_integers(sum.multiply_integers(splat(self.of_rows, row))).opaque();
