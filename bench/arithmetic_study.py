@@ -146,6 +146,7 @@ ARMS: dict[str, Keys] = {
     "attention": {"rules": 256},
     "gate_up": {"rules": 512},
     "spans": {"rules": 1024},
+    "longer": {"rules": 8192},
 }
 
 

@@ -1,7 +1,7 @@
 //! Nanoseconds a token in each call to the engine, on one core, with no routing decisions and no exchange.
 //!
 //! `cargo bench -p trimtab-engine-native -- [tide|tide-128|tide-1000|reef|large|abyss|vocab-150k] [bf16|f32|int8|int7] [logits] [forward] [sampled] [muon] [recompute] [unkept]`.
-//! `activations`, `attention`, `gate-up` and `spans` turn on those rules, and with `spare` routed experts keep their gate and up values.
+//! `activations`, `attention`, `gate-up`, `spans` and `longer` turn on those rules, and with `spare` routed experts keep their gate and up values.
 //! `TRIMTAB_SIMD` picks the path. The calls come in the order of a real step and every expert has its own weights and
 //! sums, so the caches are as cold as they would be there, and a profile of this program has a real step's proportions.
 
@@ -78,6 +78,7 @@ fn main() {
             gate_and_up_of_bytes: given("gate-up"),
             long_spans: given("spans"),
             causal_order: given("causal"),
+            longer_spans: given("longer"),
         },
         forward_factors: if given("forward") { backward_factors } else { IntegerFactors::Int16 },
         head_samples: if given("sampled") { 256 } else { 0 },

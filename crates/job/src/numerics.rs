@@ -11,8 +11,13 @@ use crate::{Change, JobError, JobSpec, NumericsConfig, Rule};
 const HEAD_SAMPLES: usize = 256;
 /// In a narrower model, packing bytes costs about what their products save.
 const BYTES_HIDDEN_MIN: usize = 256;
-const SHORTCUTS: [Rule; 4] =
-    [Rule::RoundsActivations, Rule::IntegerAttention, Rule::GateAndUpOfBytes, Rule::LongSpans];
+const SHORTCUTS: [Rule; 5] = [
+    Rule::RoundsActivations,
+    Rule::IntegerAttention,
+    Rule::GateAndUpOfBytes,
+    Rule::LongSpans,
+    Rule::LongerSpans,
+];
 /// Those rules were timed from this width on.
 const SHORTCUTS_HIDDEN_MIN: usize = 512;
 /// With smaller steps, arranging the weights anew for each evaluation takes back what gate and up values from bytes save.
@@ -211,10 +216,17 @@ impl JobSpec {
     /// The rules of cheaper arithmetic hold only beside backward products of bytes, so whatever ends those ends them all.
     pub(crate) fn shortcuts(&self) -> Shortcuts {
         let has_bytes = self.numerics.backward_factors.unwrap_or_default() != IntegerFactors::Int16;
-        let [rounds_activations, integer_attention, gate_and_up_of_bytes, long_spans] =
+        let [rounds_activations, integer_attention, gate_and_up_of_bytes, long_spans, longer_spans] =
             SHORTCUTS.map(|rule| has_bytes && self.follows(rule));
         let causal_order = self.follows(Rule::CausalOrder);
-        Shortcuts { rounds_activations, integer_attention, gate_and_up_of_bytes, long_spans, causal_order }
+        Shortcuts {
+            rounds_activations,
+            integer_attention,
+            gate_and_up_of_bytes,
+            long_spans,
+            causal_order,
+            longer_spans,
+        }
     }
 
     /// Whether it is a job like those that passed the study. See journal/decisions/arithmetic/cheaper-formats.md.

@@ -81,6 +81,8 @@ table! {
     LongExpertChunks = 2048, Gradients, 16, JobSpec::has_short_expert_chunks;
     /// See [`trimtab_model::Shortcuts::causal_order`], and journal/decisions/step/causal-pieces.md.
     CausalOrder = 4096, Gradients, 16, JobSpec::suits_pieces;
+    /// See [`trimtab_model::Shortcuts::longer_spans`].
+    LongerSpans = 8192, Gradients, 16, JobSpec::takes_shortcuts;
 }
 
 /// Never add to them.

@@ -100,8 +100,13 @@ fn only_a_new_wide_job_gets_the_cheaper_arithmetic_and_its_keys_can_decline_that
     let file =
         |keys: &[&str]| JobSpec::parse(wide, &Vec::from_iter(keys.iter().map(|it| it.to_string()))).unwrap();
     let (none, new) = (Shortcuts::default(), Job::bind(file(&[]), &data).unwrap());
-    let exact_forward =
-        Shortcuts { rounds_activations: true, integer_attention: true, long_spans: true, ..none };
+    let exact_forward = Shortcuts {
+        rounds_activations: true,
+        integer_attention: true,
+        long_spans: true,
+        longer_spans: true,
+        ..none
+    };
     for (keys, expected) in [
         (&[][..], Shortcuts { gate_and_up_of_bytes: true, ..exact_forward }),
         (&["tokens_per_step=16384"], exact_forward),
@@ -119,6 +124,11 @@ fn only_a_new_wide_job_gets_the_cheaper_arithmetic_and_its_keys_can_decline_that
             assert_eq!(Job::bind(sent.clone(), &data).unwrap().fingerprint(), job.fingerprint(), "{keys:?}");
             assert_eq!(Job::bind_again(sent, &data, Some(&job)).unwrap(), job, "{keys:?}");
         }
+    }
+    for (rules, pieces) in [("rules=12288", 2), ("rules=4096", 4)] {
+        let job =
+            Job::bind(file(&["model.seq_len=1024", "parallelism.microbatch_tokens=1024", rules]), &data);
+        assert_eq!(job.unwrap().batch_layout().pieces(4), pieces, "{rules}");
     }
     let saved = Job::bind(file(&["rules=0"]), &data).unwrap();
     assert_eq!(Job::bind_again(file(&[]), &data, Some(&saved)).unwrap(), saved);

@@ -40,6 +40,15 @@ pub struct Shortcuts {
     pub long_spans: bool,
     /// Sums over a sequence's tokens have an order that its [pieces](crate::InPieces) can keep. It is no less exact.
     pub causal_order: bool,
+    /// The products with `long_spans` have one scale for 512 values. So have those of 16 bits, and the head's forward product.
+    pub longer_spans: bool,
+}
+
+impl Shortcuts {
+    /// The length of a [piece](crate::InPieces) is a multiple of this, so that no span of tokens lies in two.
+    pub fn piece_multiple(self) -> usize {
+        if self.longer_spans { Rounding::Int7By512.span() } else { crate::PIECE_MULTIPLE }
+    }
 }
 
 /// What the built-in engine needs to know of a job. The configurations must be valid.
@@ -96,7 +105,17 @@ impl NativeJob<'_> {
     /// How such `factors` are rounded in the layers' products with weights, and in the gradients of the experts' weights.
     pub fn rounding_in_layers(&self, factors: IntegerFactors) -> Rounding {
         match factors.rounding(self.precision) {
+            Rounding::Int7 if self.shortcuts.longer_spans => Rounding::Int7By512,
+            Rounding::Int16 if self.shortcuts.longer_spans => Rounding::Int16By512,
             Rounding::Int7 if self.shortcuts.long_spans => Rounding::Int7By256,
+            rounding => rounding,
+        }
+    }
+
+    /// How the factors of the head's forward product are rounded.
+    pub fn rounding_of_logits(&self) -> Rounding {
+        match self.logit_factors.rounding(self.precision) {
+            Rounding::Int16 if self.shortcuts.longer_spans => Rounding::Int16By512,
             rounding => rounding,
         }
     }

@@ -6,9 +6,10 @@ use std::time::Instant;
 
 use trimtab_numerics::{Left, Matrix, Path, Products, Random, Right, Rounding};
 
-const ROUNDINGS: [Rounding; 6] = [
+const ROUNDINGS: [Rounding; 7] = [
     Rounding::Bf16,
     Rounding::Int16,
+    Rounding::Int16By512,
     Rounding::Int8,
     Rounding::Int7,
     Rounding::Int7By256,

@@ -10,6 +10,7 @@ const CAUSAL: Shortcuts = Shortcuts {
     gate_and_up_of_bytes: false,
     long_spans: false,
     causal_order: true,
+    longer_spans: false,
 };
 const SEQ_LEN: usize = 3 * PIECE_MULTIPLE;
 /// One begins within the first piece and reaches into the last, and one lies within that.
@@ -32,14 +33,14 @@ fn rig(job: NativeJob) -> Rig {
     Rig {
         engine,
         vectors: sizes.into_iter().map(draw).collect(),
-        document_starts_t: (0..SEQ_LEN as u32).map(start).collect(),
+        document_starts_t: (0..job.model.seq_len as u32).map(start).collect(),
         ..Rig::with(job.model, VOCAB, 1, Int16, Path::chosen())
     }
 }
 
 /// The loss and the gradients. A token's first choice is one expert, which keeps its values, and its others are dropped.
 fn step_in(rig: &Rig, count: usize) -> (f64, Vec<Vec<ChunkGradient>>) {
-    let (engine, description, tokens) = (&rig.engine, rig.engine.description(), SEQ_LEN / count);
+    let (engine, description, tokens) = (&rig.engine, rig.engine.description(), rig.inputs_t.len() / count);
     let (layers, &ModelDescription { hidden, experts, top_k, .. }) = (description.moe_layers(), description);
     let (stages, expert) = (Vec::from_iter((0..=layers).map(|it| rig.stage(it))), &*rig.expert());
     let chunks = description.stages.iter().map(|stage| &stage.chunks[..]);
@@ -114,7 +115,7 @@ fn step_in(rig: &Rig, count: usize) -> (f64, Vec<Vec<ChunkGradient>>) {
     }
     for [inputs_td, d_td, terms] in left.iter().filter(|_| count > 1) {
         let (terms_r, gradients) =
-            (Vec::from_iter(terms.chunks(terms.len() / SEQ_LEN)), &mut [unit(of_expert.clone())]);
+            (Vec::from_iter(terms.chunks(terms.len() / (count * tokens))), &mut [unit(of_expert.clone())]);
         pieces.expert_backward_to_weights(
             expert,
             &ExpertUnits::one(1),
@@ -139,9 +140,14 @@ fn pieces_change_no_bit() {
     let windowed = ModelConfig { sliding_window: Some(300), ..windowed_sizes() };
     let [windowed, linear, sandwich] = [windowed, linear_sizes(), sandwich_sizes()].map(long);
     let plain = |model, precision| NativeJob { shortcuts: CAUSAL, ..job(model, VOCAB, precision, optimizer) };
+    let cheap = |model| {
+        let job = shortcuts::cheap_job(model, optimizer);
+        NativeJob { shortcuts: Shortcuts { longer_spans: false, ..job.shortcuts }, ..job }
+    };
+    let longer = ModelConfig { seq_len: 6 * PIECE_MULTIPLE, ..wide.clone() };
     for (case, (job, recompute, aux)) in [
-        (shortcuts::cheap_job(&wide, optimizer), false, false),
-        (shortcuts::cheap_job(&masked, optimizer), true, true),
+        (cheap(&wide), false, false),
+        (cheap(&masked), true, true),
         (plain(&masked, Int16), false, false),
         (plain(&latent, Bf16), true, false),
         (plain(&scaled, F32), false, true),
@@ -149,6 +155,7 @@ fn pieces_change_no_bit() {
         (plain(&windowed, Int16), false, false),
         (plain(&linear, Int16), true, false),
         (plain(&sandwich, Int16), false, false),
+        (shortcuts::cheap_job(&longer, optimizer), false, false),
     ]
     .into_iter()
     .enumerate()

@@ -8,6 +8,7 @@ const ALL: Shortcuts = Shortcuts {
     gate_and_up_of_bytes: true,
     long_spans: true,
     causal_order: true,
+    longer_spans: true,
 };
 
 pub(super) const OPTIONS: PassOptions = PassOptions {
@@ -72,6 +73,7 @@ fn each_changes_the_bits_and_stays_close() {
             Shortcuts { integer_attention: true, ..none },
             Shortcuts { gate_and_up_of_bytes: true, ..none },
             Shortcuts { long_spans: true, ..none },
+            Shortcuts { longer_spans: true, ..none },
             ALL,
         ] {
             let cheap = step(shortcuts);
@@ -178,4 +180,21 @@ fn an_evaluation_takes_gate_and_up_from_sixteen_bits() {
     let plain = loss(false, true, Directions::Both);
     assert_ne!(loss(true, true, Directions::Both), plain);
     assert!([Directions::Both, Directions::Neither].iter().all(|&kept| loss(true, false, kept) == plain));
+}
+
+/// A fork can name 8 bits, which have no long spans, and keep its rules.
+#[test]
+fn forward_products_may_have_longer_spans_than_backward_ones() {
+    let (config, optimizer) = (ModelConfig { seq_len: 20, ..wide_sizes() }, Default::default());
+    let rig = || cheap_rig(&config, 1, ALL, Path::chosen());
+    for (forward_factors, longer_spans) in [(IntegerFactors::Int16, true), (IntegerFactors::Int7, false)] {
+        let job = NativeJob {
+            forward_factors,
+            backward_factors: IntegerFactors::Int8,
+            shortcuts: Shortcuts { longer_spans, ..ALL },
+            ..cheap_job(&config, &optimizer)
+        };
+        let loss = Rig { engine: NativeEngine::new(job), ..rig() }.step().loss;
+        assert!((loss / rig().step().loss - 1.0).abs() < 0.01, "{forward_factors:?}");
+    }
 }

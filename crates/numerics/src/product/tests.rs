@@ -91,7 +91,7 @@ fn spans(rounding: Rounding, values: &[f32], depth: Depth, is_left: bool) -> Spa
     let blocks = if rounding.is_to_bytes() { (values.len() + SPAN / 2 - 1) / SPAN } else { 0 };
     let (bytes, rest) = values.split_at(values.len().min(blocks * SPAN));
     let bytes = bytes.chunks(rounding.span()).map(|span| scale_and_bytes(rounding, span, depth, is_left));
-    bytes.chain(rest.chunks(SPAN).map(|span| scale_and_integers(span, depth))).collect()
+    bytes.chain(rest.chunks(rounding.span()).map(|span| scale_and_integers(span, depth))).collect()
 }
 
 fn integer_product(a: &Spans, b: &Spans) -> f32 {
@@ -123,7 +123,7 @@ fn both_ways(products: Products, rows: &[f32], columns: &[f32], depth: usize) ->
 
 fn check_definition(rows: &[f32], columns: &[f32], depth: usize) {
     use Rounding::*;
-    for rounding in [Int7By512, Int7By256, Int7, Int8, Int16, Bf16, F32] {
+    for rounding in [Int7By512, Int7By256, Int7, Int8, Int16By512, Int16, Bf16, F32] {
         let expected = [[Depth::Along, Depth::Across], [Depth::Across, Depth::Along]].map(|depths| {
             let [rows, columns] = [(rows, 0), (columns, 1)].map(|(values, side)| {
                 Vec::from_iter(
@@ -191,6 +191,14 @@ fn long_spans_follow_the_definition_with_any_last_one_and_do_not_overflow() {
     }
 }
 
+/// With few rows and with many, in whole tiles and in ones that overhang.
+#[test]
+fn sums_that_wait_between_slices_return_to_their_own_tiles() {
+    for (rows, columns) in [(70, 90), (101, 70)] {
+        check_definition(&normals(1, "a", rows * 620, 0), &normals(1, "b", columns * 620, 0), 620);
+    }
+}
+
 #[test]
 fn packing_part_by_part_gives_the_same_products_as_packing_the_whole() {
     let values = normals(1, "a", 300 * 470, 0);
@@ -225,7 +233,9 @@ fn packing_part_by_part_gives_the_same_products_as_packing_the_whole() {
 /// Weights are compared with a second packing by a checksum of all their memory.
 #[test]
 fn what_was_packed_before_leaves_no_trace_in_a_new_factor() {
-    for rounding in [Rounding::Int7By256, Rounding::Int8, Rounding::Int16, Rounding::Bf16] {
+    for rounding in
+        [Rounding::Int7By256, Rounding::Int8, Rounding::Int16By512, Rounding::Int16, Rounding::Bf16]
+    {
         let products = Products { path: Path::chosen(), rounding };
         let checksum_of = |seed, rows: usize, columns| {
             let (values, [mut plain, mut transposed]) =
@@ -253,6 +263,7 @@ fn integers_are_closer_than_bfloat16() {
         by(rounding).iter().zip(by(Rounding::F32)).map(|(a, b)| (a - b).powi(2)).sum::<f32>().sqrt()
     };
     assert!(8.0 * error(Rounding::Int16) < error(Rounding::Bf16));
+    assert!(6.0 * error(Rounding::Int16By512) < error(Rounding::Bf16));
 }
 
 #[test]
@@ -287,7 +298,9 @@ fn integers_turn_what_is_not_finite_into_nan_in_its_own_row_and_column() {
     {
         let mut values = normals(1, "a", 70 * 100, 0);
         values[5 * 100 + 17] = bad;
-        let roundings = [Rounding::Int16, Rounding::Int8, Rounding::Int7, Rounding::Int7By512].into_iter();
+        let roundings =
+            [Rounding::Int16, Rounding::Int8, Rounding::Int7, Rounding::Int7By512, Rounding::Int16By512]
+                .into_iter();
         for out in
             roundings.flat_map(|rounding| both_ways(Products { path, rounding }, &values, &values, 100))
         {

@@ -127,6 +127,32 @@ async fn the_rules_of_cheaper_arithmetic() {
 }
 
 #[tokio::test]
+async fn the_rule_of_longer_spans() {
+    use trimtab_job::Rule::*;
+    const DIGESTS: &[(u32, &str)] = &[(6, "4f092c45b15dca74")];
+    let rules =
+        [RoundsActivations, IntegerAttention, GateAndUpOfBytes, LongSpans, LongerSpans].map(|it| it as u64);
+    let rules = format!("rules={}", rules.iter().sum::<u64>());
+    for (hosts, plan) in [(2, "parallelism.recompute=false"), (1, "parallelism.recompute=true")] {
+        let fixture = Fixture::new(&[
+            "steps=2",
+            "model.layers=1",
+            "model.hidden=584",
+            "model.experts=4",
+            "model.expert_width=600",
+            "model.shared_experts=1",
+            "model.seq_len=640",
+            "tokens_per_step=1280",
+            "numerics.backward_factors='int7'",
+            &rules,
+            plan,
+        ]);
+        let digest = fixture.last_step(hosts).await.state_digest();
+        assert_eq!((NUMERICS_VERSION, &*digest), DIGESTS[DIGESTS.len() - 1]);
+    }
+}
+
+#[tokio::test]
 async fn late_counts_and_tiny_gradients() {
     let from_small_weights = ["optimizer.kind='muon'", "model.init_std=0.001"];
     let fixtures = [

@@ -182,7 +182,8 @@ mod tests {
     }
 
     fn every_kind() -> impl Iterator<Item = Products> {
-        let roundings = [Rounding::Int16, Rounding::Int8, Rounding::Int7, Rounding::Int7By512];
+        let roundings =
+            [Rounding::Int16, Rounding::Int16By512, Rounding::Int8, Rounding::Int7, Rounding::Int7By512];
         Path::available_for_integers()
             .into_iter()
             .flat_map(move |path| roundings.map(|rounding| Products { path, rounding }))
@@ -414,6 +415,7 @@ mod tests {
     #[test]
     fn one_wrong_multiplication_or_scaling_gives_no_wrong_product() {
         check_wrong_steps::<Portable>(Rounding::Int16, DEPTH);
+        check_wrong_steps::<Portable>(Rounding::Int16By512, DEPTH);
         check_wrong_steps::<PortableBytes>(Rounding::Int7, crate::SPAN);
     }
 

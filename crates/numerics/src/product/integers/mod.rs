@@ -42,7 +42,7 @@ pub(super) const BLOCK_WORDS: usize = BLOCK / 2;
 const SPAN_WORDS: usize = SPAN / 2;
 /// Words in half a block, which is one run.
 const HALF: usize = BLOCK_WORDS / 2;
-/// The most blocks that a span has.
+/// The most sections that a span has, each of which is one block of bytes.
 const SPAN_BLOCKS_MAX: usize = 4;
 
 /// How a matrix becomes a factor.
@@ -59,8 +59,8 @@ pub(super) enum Layout {
 fn parts(shape: Shape) -> impl Iterator<Item = (usize, usize, Shape)> {
     let spans = if shape.rounding.is_to_bytes() { shape.depth.div_ceil(BLOCK) / 2 } else { 0 };
     let bytes = Shape { depth: shape.depth.min(spans * SPAN), ..shape };
-    let rest =
-        Shape { depth: shape.depth - bytes.depth, rounding: Rounding::Int16, values_per_word: 2, ..shape };
+    let rounding = if shape.rounding.is_to_bytes() { Rounding::Int16 } else { shape.rounding };
+    let rest = Shape { depth: shape.depth - bytes.depth, rounding, values_per_word: 2, ..shape };
     [(0, 0, bytes), (spans * shape.block_step, shape.scale_of(spans, 0), rest)]
         .into_iter()
         .filter(|part| part.2.depth > 0)

@@ -3,7 +3,7 @@
 //! Each is a kernel for [`overwrite_twice`](crate::overwrite_twice). Its `Place` begins with the strip.
 #![allow(unsafe_code, clippy::needless_range_loop)]
 
-use super::{BLOCK, BLOCK_WORDS, HALF, SPAN, blocks_and_rest};
+use super::{BLOCK, BLOCK_WORDS, HALF, blocks_and_rest};
 use crate::path::inlined;
 use crate::prefetch::prefetch_line;
 use crate::product::factors::PANEL;
@@ -57,19 +57,21 @@ fn pack_strip<V: Vector>(
     // For each row, lanes that are yet to be added up.
     let (terms, runs) = (&mut [V::splat(0.0); LANES], part.width().div_ceil(RUN));
     let strip = padded_to::<V>(part, part.height(), runs * RUN, padded);
+    // The usual widths get copies of the loops that know their lengths.
     match runs {
-        1 => return pack_rows::<V, 1>(strip, terms, words, block_step, scales, writers),
-        2 => pack_rows::<V, 2>(strip, terms, words, block_step, scales, writers),
-        3 => pack_rows::<V, 3>(strip, terms, words, block_step, scales, writers),
-        _ => pack_rows::<V, 4>(strip, terms, words, block_step, scales, writers),
+        1 => return pack_rows(strip, 1, terms, words, block_step, scales, writers),
+        2 => pack_rows(strip, 2, terms, words, block_step, scales, writers),
+        4 => pack_rows(strip, 4, terms, words, block_step, scales, writers),
+        _ => pack_rows(strip, runs, terms, words, block_step, scales, writers),
     }
     writers[1].write(V::sums::<true>(terms).negate_integers(), &mut scales[to_offsets..][..LANES], 0);
 }
 
-/// A strip of whole runs. It leaves in `terms` the products of the two runs of each whole block.
+/// A strip of `count` whole runs. It leaves in `terms` the products of the two runs of each whole block.
 #[inline(always)]
-fn pack_rows<V: Vector, const RUNS: usize>(
+fn pack_rows<V: Vector>(
     strip: View,
+    count: usize,
     terms: &mut [V; LANES],
     words: &mut [f32],
     block_step: usize,
@@ -77,11 +79,11 @@ fn pack_rows<V: Vector, const RUNS: usize>(
     [of_words, of_scales]: &mut [Overwriter<V>; 2],
 ) {
     let height = strip.height().min(LANES);
-    let words = words[..(RUNS - 1) / 2 * block_step + LANES * BLOCK_WORDS].as_mut_ptr();
-    let values = &strip.values[..(height - 1) * strip.stride + RUNS * RUN];
-    let runs = |row: usize| -> &[[[f32; LANES]; 2]; RUNS] {
+    let words = words[..(count - 1) / 2 * block_step + LANES * BLOCK_WORDS].as_mut_ptr();
+    let values = &strip.values[..(height - 1) * strip.stride + count * RUN];
+    let runs = |row: usize| -> &[[[f32; LANES]; 2]] {
         // SAFETY: it is called for `height` rows, at whose end `values` was just cut.
-        unsafe { &*values.as_ptr().add(row * strip.stride).cast() }
+        unsafe { std::slice::from_raw_parts(values.as_ptr().add(row * strip.stride).cast(), count) }
     };
     for row in 0..LANES {
         // Added up in `terms`, each partial sum would be stored.
@@ -98,7 +100,7 @@ fn pack_rows<V: Vector, const RUNS: usize>(
     for row in 0..height {
         let (per_scale, mut previous, mut products) =
             (V::splat(per_scales[row]), V::splat(0.0), V::splat(0.0));
-        for run in 0..RUNS {
+        for run in 0..count {
             let [first, next] = &runs(row)[run];
             let rounded = round(first, per_scale).words_along(round(next, per_scale));
             let at = run / 2 * block_step + row * BLOCK_WORDS + run % 2 * HALF;
@@ -156,8 +158,10 @@ pub(super) fn pack_transposed<V: Vector>(
     for word in 0..strip.width() / 2 {
         prefetch_line(words.as_ptr().wrapping_add(word * PANEL));
     }
-    let (by_rows, mut writers) =
-        (room_for_rows(&strip, SPAN / BLOCK, &mut room.by_rows), [Overwriter::<V>::new(), Overwriter::new()]);
+    let (by_rows, mut writers) = (
+        room_for_rows(&strip, strip.width().div_ceil(BLOCK), &mut room.by_rows),
+        [Overwriter::<V>::new(), Overwriter::new()],
+    );
     let scales = (&mut **scales, shape.scales_to_offsets);
     pack_strip(strip, (by_rows, STRIP_STEP), scales, &mut room.padded, &mut writers);
     let [_, writer] = writers;

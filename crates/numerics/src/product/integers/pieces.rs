@@ -67,8 +67,18 @@ fn by_pieces(kernel: Kernel, left: Factor, right: Factor, mut out: ViewMut, resu
                     };
                     for span in runs_of(&cached, span_sections) {
                         let sides = [
-                            Side::of(&left, span.start, &rows, Sums::of(&left, &span, rows.start, &mut left_room)),
-                            Side::of(&right, span.start, &columns, Sums::of(&right, &span, columns.start, &mut right_room)),
+                            Side::of(
+                                &left,
+                                span.start,
+                                &rows,
+                                Sums::of(&left, &span, rows.start, &mut left_room),
+                            ),
+                            Side::of(
+                                &right,
+                                span.start,
+                                &columns,
+                                Sums::of(&right, &span, columns.start, &mut right_room),
+                            ),
                         ];
                         let (resume, mut earlier_blocks) = (resume || span.start > 0, 0);
                         dispatch!(path, Check::begin(check, &sides, kernel.sums, blocks_of(&span).0));
@@ -78,7 +88,9 @@ fn by_pieces(kernel: Kernel, left: Factor, right: Factor, mut out: ViewMut, resu
                                 true => [slice.end, rows.start, columns.start],
                                 false => after_piece,
                             };
-                            let words = |factor, outer| words_of(factor, slice.start, outer, blocks + usize::from(rest > 0));
+                            let words = |factor, outer| {
+                                words_of(factor, slice.start, outer, blocks + usize::from(rest > 0))
+                            };
                             let tiles = Tiles {
                                 words: [words(&left, &rows), words(&right, &columns)],
                                 scales: [sides[0].scales.as_ptr(), sides[1].scales.as_ptr()],
@@ -97,7 +109,9 @@ fn by_pieces(kernel: Kernel, left: Factor, right: Factor, mut out: ViewMut, resu
                                 fetches_out: resume && span.start == cached.start && slice.end == span.end,
                                 next: [
                                     (next_column == 0).then(|| next_of(&left, section, next_row)),
-                                    next_row.is_multiple_of(CACHED_ROWS).then(|| next_of(&right, section, next_column)),
+                                    next_row
+                                        .is_multiple_of(CACHED_ROWS)
+                                        .then(|| next_of(&right, section, next_column)),
                                 ],
                                 upcoming,
                             };

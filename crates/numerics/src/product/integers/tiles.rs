@@ -120,7 +120,8 @@ impl Tiles<'_> {
             loop {
                 // SAFETY: the caller's promise.
                 unsafe {
-                    let waiting = check.partial_sums.as_mut_ptr().cast::<f32>().add(row * PANEL + column * ROWS).cast();
+                    let waiting =
+                        check.partial_sums.as_mut_ptr().cast::<f32>().add(row * PANEL + column * ROWS).cast();
                     let sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>([row, column], waiting, check);
                     match (self.is_last, self.resume) {
                         (false, _) => waiting.write(sums),
@@ -265,12 +266,14 @@ unsafe fn offsets<M: Multiplier, const VECTORS: usize>(
     // SAFETY: the caller's promise.
     unsafe {
         let first = check.offsets.as_ptr().add(block).cast::<f32>();
-        let (of_rows, of_columns) = (opaque_address(first.add(row)), opaque_address(first.add(PANEL + column)));
+        let (of_rows, of_columns) =
+            (opaque_address(first.add(row)), opaque_address(first.add(PANEL + column)));
         for i in 0..if M::BYTES.is_some() { ROWS } else { M::CROSSED_ROWS } {
             let form = usize::from(i < M::CROSSED_ROWS) * 2 * PANEL;
             for j in 0..VECTORS {
                 // Read anew for each sum, so that one flipped register cannot give several the same error.
-                sums[i][j] = M::add_offsets(load(of_columns, form + j * LANES), splat(of_rows, form + i)).opaque();
+                sums[i][j] =
+                    M::add_offsets(load(of_columns, form + j * LANES), splat(of_rows, form + i)).opaque();
             }
         }
     }
