@@ -42,7 +42,7 @@ pub(crate) fn prefetch_line<T>(address: *const T) {
 /// [`prefetch_line`] into the second-level cache alone.
 #[inline(always)]
 #[allow(unsafe_code, unused_variables)]
-fn prefetch_far<T>(address: *const T) {
+pub(crate) fn prefetch_far<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: as above.
     unsafe {
@@ -102,4 +102,17 @@ impl Upcoming {
             prefetch_far(run.wrapping_add(line * LINE_BYTES));
         }
     }
+}
+
+/// The same address, of which the compiler then knows nothing.
+#[inline(always)]
+#[allow(unsafe_code, unused_mut)]
+pub(crate) fn opaque_address(address: *const f32) -> *const f32 {
+    let mut bits = address.expose_provenance();
+    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
+    // SAFETY: it is only a comment.
+    unsafe {
+        std::arch::asm!("/* {} */", inout(reg) bits, options(pure, nomem, nostack, preserves_flags))
+    };
+    std::ptr::with_exposed_provenance(bits)
 }

@@ -90,6 +90,12 @@ impl Shape {
         if self.rounding.is_to_bytes() { SPAN } else { BLOCK }
     }
 
+    /// Whether a right factor is a view of only some rows.
+    #[inline(always)]
+    pub fn is_cut_in_depth(&self) -> bool {
+        self.words(self.depth.next_multiple_of(SPAN)) * PANEL < self.panel_step
+    }
+
     /// Words that hold `depth` values, padded to a whole pair.
     #[inline(always)]
     pub fn words(&self, depth: usize) -> usize {

@@ -19,9 +19,9 @@
 
 use super::multipliers::ByteSums;
 use super::packing::{Room, SHIFTER, STRIP_STEP, padded_to, room_for_rows, transpose_runs};
-use super::tiles::{load, opaque_address};
+use super::tiles::load;
 use super::{BLOCK_WORDS, HALF, SPAN};
-use crate::prefetch::prefetch_line;
+use crate::prefetch::{opaque_address, prefetch_line};
 use crate::product::Rounding;
 use crate::product::factors::{PANEL, Shape};
 use crate::product::packing::Place;

@@ -18,6 +18,7 @@
 mod bytes;
 mod check;
 mod factor_sums;
+mod lookahead;
 mod multipliers;
 mod packing;
 mod pieces;

@@ -8,13 +8,16 @@ use std::hint::black_box;
 use std::mem::MaybeUninit;
 
 use super::check::Check;
+use super::lookahead::Lookahead;
 use super::multipliers::{ByteSums, Multiplier};
 use super::{BLOCK_WORDS, HALF};
-use crate::prefetch::{Upcoming, prefetch_line};
+use crate::prefetch::{Upcoming, opaque_address, prefetch_line};
 use crate::product::factors::{PANEL, SCALE_ROWS};
 use crate::{LANES, Vector};
 
 pub(super) const ROWS: usize = 4;
+/// Of the innermost loop, for one block of one tile.
+pub(super) const TURNS: usize = HALF / 4;
 
 /// Some whole tiles of a panel of rows times a panel of columns, over one slice of a span.
 #[derive(Clone, Copy)]
@@ -43,12 +46,20 @@ pub(super) struct Tiles<'a> {
     pub resume: bool,
     /// Whether `out` may have left the cache since the sums last rested there.
     pub fetches_out: bool,
-    /// For each factor, what the next piece will need from memory.
-    pub next: [Option<Next>; 2],
+    /// What the next slice will need of the left factor, if that may have left the cache.
+    pub next_left: Option<Next>,
     pub upcoming: &'a Upcoming,
 }
 
-/// One span of a panel, to be prefetched. Its addresses need not be valid.
+/// What is still to be fetched of the right factor's next panel.
+pub(super) struct NextRight {
+    /// Its words and its scales. Each row of tiles begins with a share.
+    pub rows: [Lookahead<{ PANEL / LANES }>; 2],
+    /// Its words instead, if those shares would be too large. Each turn of the innermost loop takes one.
+    pub lines: Lookahead<1>,
+}
+
+/// One slice of a panel, to be prefetched. Its addresses need not be valid.
 #[derive(Clone, Copy)]
 pub(super) struct Next {
     pub words: *const f32,
@@ -74,30 +85,39 @@ impl Tiles<'_> {
     /// # Safety
     ///
     /// The factors hold all of the tiles, and `out` has room for them.
-    pub unsafe fn run<M: Multiplier>(&self, check: &mut Check) {
-        macro_rules! with_vectors {
+    pub unsafe fn run<M: Multiplier>(&self, check: &mut Check, next: &mut NextRight) {
+        macro_rules! with {
+            ($vectors:literal, $row_step:expr, $word_step:expr, $fetches_lines:literal) => {
+                M::enter(
+                    #[inline(always)]
+                    // SAFETY: the caller's promise.
+                    || unsafe {
+                        self.all::<M, $vectors, { $row_step }, { $word_step }, $fetches_lines>(check, next)
+                    },
+                )
+            };
+        }
+        macro_rules! with_whole_width {
             ($vectors:literal) => {
-                // SAFETY: the caller's promise.
-                unsafe {
-                    match self.is_transposed {
-                        false => M::enter(
-                            #[inline(always)]
-                            || self.all::<M, $vectors, BLOCK_WORDS, 1>(check),
-                        ),
-                        true => M::enter(
-                            #[inline(always)]
-                            || self.all::<M, $vectors, 1, PANEL>(check),
-                        ),
-                    }
+                if self.is_transposed {
+                    with!($vectors, 1, PANEL, false)
+                } else if next.lines.is_done() {
+                    with!($vectors, BLOCK_WORDS, 1, false)
+                } else if const { M::IS_UNROLLED } {
+                    with!($vectors, BLOCK_WORDS, 1, true)
+                } else {
+                    unreachable!("it is too slow to need that")
                 }
             };
         }
         if const { !M::V::MANY_REGISTERS } {
-            with_vectors!(1)
+            with_whole_width!(1)
         } else if self.is_wide {
-            with_vectors!(4)
+            with_whole_width!(4)
+        } else if self.is_transposed {
+            with!(2, 1, PANEL, false)
         } else {
-            with_vectors!(2)
+            with!(2, BLOCK_WORDS, 1, false)
         }
     }
 
@@ -107,22 +127,36 @@ impl Tiles<'_> {
     ///
     /// As for [`Self::run`].
     #[inline(always)]
-    unsafe fn all<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
+    unsafe fn all<
+        M: Multiplier,
+        const VECTORS: usize,
+        const ROW_STEP: usize,
+        const WORD_STEP: usize,
+        const FETCHES_LINES: bool,
+    >(
         &self,
         check: &mut Check,
+        next: &mut NextRight,
     ) {
-        // It must stay in memory, since the sums need the registers.
-        let check = black_box(check);
-        let (mut row, mut out) = (self.start[0], self.out);
+        // They must stay in memory, since the sums need the registers.
+        let (check, next) = black_box((check, next));
+        let (mut row, mut out, mut lines) = (self.start[0], self.out, next.lines);
         while row < self.end[0] {
             self.prefetch::<M>(out, row / ROWS);
+            next.rows[0].fetch_share();
+            next.rows[1].fetch_share();
             let (mut column, mut corner) = (self.start[1], out);
             loop {
                 // SAFETY: the caller's promise.
                 unsafe {
                     let waiting =
                         check.partial_sums.as_mut_ptr().cast::<f32>().add(row * PANEL + column * ROWS).cast();
-                    let sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>([row, column], waiting, check);
+                    let sums = self.sums::<M, VECTORS, ROW_STEP, WORD_STEP>(
+                        [row, column],
+                        waiting,
+                        check,
+                        if FETCHES_LINES { Some(&mut lines) } else { None },
+                    );
                     match (self.is_last, self.resume) {
                         (false, _) => waiting.write(sums),
                         (true, true) => self.finish::<M, VECTORS, true>(sums, [row, column], corner, check),
@@ -136,9 +170,12 @@ impl Tiles<'_> {
             }
             (row, out) = (row + ROWS, out.wrapping_add(ROWS * self.stride));
         }
+        if FETCHES_LINES {
+            next.lines = lines;
+        }
     }
 
-    /// One row of tiles' share of all prefetching.
+    /// One row of tiles' share of all other prefetching.
     #[inline(always)]
     fn prefetch<M: Multiplier>(&self, out: *const f32, share: usize) {
         for i in 0..if self.fetches_out { ROWS } else { 0 } {
@@ -146,8 +183,7 @@ impl Tiles<'_> {
                 prefetch_line(out.wrapping_add(i * self.stride + line * LANES));
             }
         }
-        for side in 0..2 {
-            let Some(next) = &self.next[side] else { continue };
+        if let Some(next) = &self.next_left {
             for block in 0..self.blocks {
                 const LINES: usize = BLOCK_WORDS * PANEL / LANES / (PANEL / ROWS);
                 for line in 0..LINES {
@@ -175,6 +211,7 @@ impl Tiles<'_> {
         [row, column]: [usize; 2],
         mut waiting: *const [[M::V; VECTORS]; ROWS],
         check: &Check,
+        mut lines: Option<&mut Lookahead<1>>,
     ) -> [[M::V; VECTORS]; ROWS] {
         let in_halves = matches!(M::BYTES, Some(ByteSums::Halves));
         // SAFETY: the caller's promise, and no span has more blocks than `check` has offsets.
@@ -188,7 +225,11 @@ impl Tiles<'_> {
                     false => *waiting,
                 };
                 for _ in 0..if in_halves { 1 } else { self.blocks } {
-                    add_block::<M, VECTORS, ROW_STEP, WORD_STEP>(&mut sums, [left, right]);
+                    add_block::<M, VECTORS, ROW_STEP, WORD_STEP>(
+                        &mut sums,
+                        [left, right],
+                        lines.as_deref_mut(),
+                    );
                     (left, right) =
                         (left.wrapping_add(self.left_block_step), right.wrapping_add(BLOCK_WORDS * PANEL));
                 }
@@ -230,16 +271,12 @@ impl Tiles<'_> {
         // SAFETY: the caller's promise.
         unsafe {
             let mut tile = Tile::<M, RESUME> {
-                scales: [opaque_address(self.scales[0].add(row)), opaque_address(self.scales[1].add(column))],
-                of_rows: opaque_address(check.of_rows.as_ptr().add(row)),
+                scales: [self.scales[0].add(row), self.scales[1].add(column)],
+                of_rows: check.of_rows.as_ptr().add(row),
                 by_column: check.by_column.as_mut_ptr().add(column),
                 differences: M::V::load(&check.differences),
-                out: [
-                    out,
-                    opaque_address(out.add(self.stride)).cast_mut(),
-                    opaque_address(out.add(2 * self.stride)).cast_mut(),
-                    opaque_address(out.add(3 * self.stride)).cast_mut(),
-                ],
+                out,
+                stride: self.stride,
             };
             // Unrolled by hand, since the compiler would keep the loop and move the sums to memory for it.
             tile.scale_column::<VECTORS, 0>(&sums);
@@ -265,32 +302,16 @@ unsafe fn offsets<M: Multiplier, const VECTORS: usize>(
     let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
     // SAFETY: the caller's promise.
     unsafe {
-        let first = check.offsets.as_ptr().add(block).cast::<f32>();
-        let (of_rows, of_columns) =
-            (opaque_address(first.add(row)), opaque_address(first.add(PANEL + column)));
         for i in 0..if M::BYTES.is_some() { ROWS } else { M::CROSSED_ROWS } {
-            let form = usize::from(i < M::CROSSED_ROWS) * 2 * PANEL;
+            let [of_rows, of_columns] = check.offsets.get_unchecked(block + usize::from(i < M::CROSSED_ROWS));
             for j in 0..VECTORS {
                 // Read anew for each sum, so that one flipped register cannot give several the same error.
-                sums[i][j] =
-                    M::add_offsets(load(of_columns, form + j * LANES), splat(of_rows, form + i)).opaque();
+                let of_column = load(of_columns.as_ptr(), column + j * LANES);
+                sums[i][j] = M::add_offsets(of_column, splat(of_rows.as_ptr(), row + i)).opaque();
             }
         }
     }
     sums
-}
-
-/// The same address, of which the compiler then knows nothing. So it uses no index with it, which costs Intel's
-/// processors a further operation, and derives no further addresses that it would keep in memory.
-#[inline(always)]
-pub(super) fn opaque_address(address: *const f32) -> *const f32 {
-    let mut bits = address.expose_provenance();
-    #[cfg(any(target_arch = "x86_64", target_arch = "aarch64"))]
-    // SAFETY: it is only a comment.
-    unsafe {
-        std::arch::asm!("/* {} */", inout(reg) bits, options(pure, nomem, nostack, preserves_flags))
-    };
-    std::ptr::with_exposed_provenance(bits)
 }
 
 /// One that is being finished. Each pointer is to its own first row or column.
@@ -301,8 +322,8 @@ struct Tile<M: Multiplier, const RESUME: bool> {
     of_rows: *const f32,
     by_column: *mut f32,
     differences: M::V,
-    /// For each row.
-    out: [*mut f32; ROWS],
+    out: *mut f32,
+    stride: usize,
 }
 
 impl<M: Multiplier, const RESUME: bool> Tile<M, RESUME> {
@@ -340,7 +361,7 @@ impl<M: Multiplier, const RESUME: bool> Tile<M, RESUME> {
     unsafe fn scale_twice(&mut self, sum: M::V, [row, column]: [usize; 2], weighted: &mut M::V) {
         // SAFETY: the caller's promise.
         unsafe {
-            let line = self.out[row].add(column);
+            let line = self.out.add(row * self.stride + column);
             let result = self.scale(sum, [row, column], line).opaque();
             let sum = sum.opaque();
             *weighted = weighted.add_integers(sum.multiply_integers(splat(self.of_rows, row))).opaque();
@@ -371,11 +392,17 @@ impl<M: Multiplier, const RESUME: bool> Tile<M, RESUME> {
 unsafe fn add_block<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, const WORD_STEP: usize>(
     sums: &mut [[M::V; VECTORS]; ROWS],
     [left, right]: [*const f32; 2],
+    mut lines: Option<&mut Lookahead<1>>,
 ) {
     for word in (0..HALF).step_by(if M::IS_UNROLLED { 4 } else { 1 }) {
         // SAFETY: the caller's promise.
         unsafe {
-            let words = [left.add(word * WORD_STEP), right.add(word * PANEL)];
+            let mut words = [left.add(word * WORD_STEP), right.add(word * PANEL)];
+            if let Some(lines) = &mut lines {
+                lines.fetch_share();
+                // Or else the compiler keeps an address for each word, in memory.
+                words = [opaque_address(words[0]), opaque_address(words[1])];
+            }
             // Unrolled by hand, since the loop's own instructions would take a tenth of the processor's issue slots.
             add_words::<M, VECTORS, ROW_STEP, WORD_STEP>(sums, words, 0);
             if M::IS_UNROLLED {
