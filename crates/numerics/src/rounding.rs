@@ -1,7 +1,7 @@
 //! Rounding `f32` values to integers at a scale that is a power of two.
 
 use crate::prefetch::prefetch_line;
-use crate::{LANES, Path, Vector, View, dispatch, expect_intact, for_lanes};
+use crate::{LANES, Path, Vector, View, bands, dispatch, expect_intact, for_lanes};
 
 /// Consecutive sums that share a scale.
 pub const SCALE_BLOCK: usize = 64;
@@ -27,12 +27,18 @@ pub fn add_rounded(
     dither: f32,
     sums: &mut [i32],
 ) -> (f32, u32) {
-    let [(expected, checksum), (largest, _)] = [false, true].map(|adds| {
-        let rounder = std::hint::black_box(Rounder { factors, dither, adds });
-        dispatch!(path, Rounder::add_tile(rounder, tile, first, stride, bytemuck::cast_slice_mut(sums)))
-    });
-    expect_intact(largest == expected || largest.is_nan() && expected.is_nan());
-    (largest, checksum)
+    let [mut largest_bits, mut checksum] = [0u32; 2];
+    // The second run finds a band's values and its sums in the first-level cache.
+    for rows in bands(tile) {
+        let (band, first) = (tile.rows(rows.clone()), first + rows.start * stride);
+        let [(expected, growth), (largest, _)] = [false, true].map(|adds| {
+            let rounder = std::hint::black_box(Rounder { factors, dither, adds });
+            dispatch!(path, Rounder::add_tile(rounder, band, first, stride, bytemuck::cast_slice_mut(sums)))
+        });
+        expect_intact(largest == expected || largest.is_nan() && expected.is_nan());
+        (largest_bits, checksum) = (largest_bits.max(largest.to_bits()), checksum.wrapping_add(growth));
+    }
+    (f32::from_bits(largest_bits), checksum)
 }
 
 /// Each sum times an odd number that stands for its place, added up and wrapping. Any one wrong sum changes it, and that
@@ -102,6 +108,7 @@ impl Rounder<'_> {
     }
 
     #[inline(always)]
+    #[allow(unused_assignments, reason = "nothing follows a partial vector")]
     fn add_run<V: Vector>(
         self,
         values: &[f32],
@@ -110,18 +117,19 @@ impl Rounder<'_> {
         ahead: usize,
         [mut largest, mut checksum]: [V; 2],
     ) -> [V; 2] {
+        let mut keys = V::splat(f32::from_bits(key_of(first))).add_integers(V::load(&KEY_STEPS));
         for_lanes!(values.len(), |at| {
-            prefetch_line(sums.as_ptr().wrapping_add(at + ahead));
             let mut scaled = V::read(values, at).mul_add(V::splat(factor), V::splat(self.dither));
             if at + LANES > values.len() {
                 scaled = scaled.first_or(values.len() - at, V::splat(0.0));
             }
             largest = largest.max_magnitude(scaled);
             if self.adds {
+                prefetch_line(sums.as_ptr().wrapping_add(at + ahead));
                 V::read(sums, at).add_integers(scaled.nearest_integers()).write(sums, at);
             } else {
-                let keys = V::splat(f32::from_bits(key_of(first + at))).add_integers(V::load(&KEY_STEPS));
                 checksum = checksum.add_integers(scaled.nearest_integers().multiply_integers(keys));
+                keys = keys.add_integers(V::splat(f32::from_bits(2 * LANES as u32)));
             }
         });
         [largest, checksum]
