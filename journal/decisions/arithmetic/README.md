@@ -20,5 +20,6 @@
 | [cost-of-the-checks](cost-of-the-checks.md) | The same checks go through memory less often. Jobs are still much slower than without second runs. |
 | [one-checksum-and-long-spans](one-checksum-and-long-spans.md) | Factors store weighted sums, second runs compare as they write, and 7 bits can share a scale among 256 values. |
 | [second-runs-without-copies](second-runs-without-copies.md) | A kernel that works in place needs no copy, and rows go in bands. tide, reef and ocean are still slower than without the checks. |
+| [longer-spans](longer-spans.md) | Wide jobs share a scale among 512 values, which the kernel takes in slices. It has the roofline of a layer of abyss. |
 | [arm-and-amx](arm-and-amx.md) | Arm has vector code with the same bits, tested under QEMU. AMX has only a design. |
 | [cost-of-muon](cost-of-muon.md) | Muon goes by tiles that threads share, and is now bound by its products. |
