@@ -3,7 +3,7 @@
 **The problem.** On 128 machines, computing took [2.1 times its limit](../step/where-the-time-goes.md#what-stands-in-the-way). On 32 Zen 5 machines the kernels of integers had 70% of the time in tasks, and ran at about 70% of the instructions' peak.
 
 **The choice.** New wide jobs get rule 8192, `LongerSpans`: one scale for 512 values, with 7 bits and with 16. The kernel takes such a span in slices that fit a first-level cache of 32 KB. It also prefetches a whole panel of weights evenly.
-**A layer gains about 5%.** No other change that we found gains over 1% without a cost in accuracy.
+**A layer's passes gain about 5%, and a slice of abyss still misses 1.4 times `79db17ff` in its worst round.** No other change that we tried gains over 1% without a cost in accuracy.
 
 ## Where a layer's time goes
 
@@ -50,16 +50,33 @@ Rounding a gradient into its sums now goes in bands, so that the second run find
 [Spans of 512 had lost](one-checksum-and-long-spans.md#long-spans) on a Zen 3, since one panel filled its first-level cache. Now the sums of the first 64 words wait as integers, which costs a store and a load, and the checksum covers them. Without slices the experts' backward pass is 3% slower there.
 A span of 16 bits is scaled by its whole length, so no sum can overflow. That costs one bit of about twelve, and no third format is needed.
 
+## A slice of abyss
+
+Release builds ran side by side with `bench/abyss_slice.py`, on eight virtual Zen 3 cores each, and moved to other cores in each round. The new one also had [the second runs without copies](second-runs-without-copies.md).
+The figures are tokens a second from the first saved step to the second. Each variant had one digest in all rounds, and with `rules = 0` that of `79db17ff`.
+
+| Program | By round | Over `79db17ff` |
+|---|---|---|
+| `79db17ff` | 1,063; 1,357; 1,465 | 1 |
+| **The default** | 1,176; 1,699; 2,078 | **1.11, 1.25, 1.42** |
+| Without this rule | 1,154; 1,752; 1,873 | 1.09, 1.29, 1.28 |
+| With `rules = 0` | 968; 1,321; 1,300 | 0.91, 0.97, 0.89 |
+
+**The aim is missed, and these rounds cannot resolve the rule's 5%.** The machine was shared: its virtual cores waited for their host for 150, 14 and 0 s in the three rounds, and one variant's speed varied by up to 77%.
+Variants on different cores do not share such noise, so running them side by side was a worse method than we expected. An earlier comparison of the program before both changes, in turns, gave 1.23 to 1.43.
+Both programs had memory for kept values, which `79db17ff` lacks in the real plan.
+
 ## What it costs in loss
 
 `bench/arithmetic_study.py` compared all five rules with 7-bit backward products alone, so the figures include what [the earlier four](cheaper-formats.md#what-they-cost-in-loss) cost. That study had had spans of 512 for bytes too. The limit is 0.3%.
 
 | Part | Start | Cost by seed, % | Mean |
 |---|---|---|---|
-| `wide` | Random weights | -0.26, -0.38, +0.52 | **-0.04 ± 0.28** |
+| `wide` | Random weights | -0.26, -0.38, +0.52, +0.11, +0.10, +0.02 | **+0.02 ± 0.13** |
 | `published` | SmolLM2-135M-Instruct | -0.04, -0.06 | **-0.05** |
 
-Both means pass, but one pair from random weights is above the limit, and chance alone moves those pairs by that much. The trained model's training loss was not raised: over the first seed's 30 steps it was 0.14% lower.
+Both means pass. One pair from random weights is above the limit, and we added the last three seeds after seeing it. Those pairs drift apart by chance, and a one-sided 95% bound on their mean is +0.28%.
+The trained model's training loss was not raised: over the first seed's 30 steps it was 0.14% lower. `bench/records/longer-spans.jsonl` has the runs. The second seed's baseline of `published` is the earlier study's, since the first seed's came out the same again.
 
 These runs are as short as the earlier ones, and have the same blind spots. `wide` has a width of 256, so only its 16-bit spans and its shared experts' weight gradients differ by this rule. Its corpus had 12 files of code in place of 20.
 
