@@ -13,4 +13,4 @@ pub(crate) use peers::{Peers, decode, encode};
 pub use pool::{COMPUTE_NICE, Compute, TaskRunner};
 pub(crate) use pool::{ComputePool, Priority, URGENT};
 pub use timing::{Clocks, TIMELINE_TARGET};
-pub(crate) use timing::{Phase, Task, Timer};
+pub(crate) use timing::{Phase, Spent, Task, Timer};

@@ -105,12 +105,12 @@ thread_local! {
 
 pub(crate) struct Timer {
     clocks: Clocks,
-    totals: Mutex<Totals>,
+    totals: Mutex<Spent>,
 }
 
 /// Since the last breakdown.
-#[derive(Default)]
-struct Totals {
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Spent {
     began: [Duration; 3],
     /// Processor seconds of all tasks.
     processor: Breakdown,
@@ -121,7 +121,7 @@ struct Totals {
 
 impl Timer {
     pub fn new(clocks: Clocks) -> Self {
-        Self { clocks, totals: Mutex::new(Totals { began: clocks.read(), ..Totals::default() }) }
+        Self { clocks, totals: Mutex::new(Spent { began: clocks.read(), ..Spent::default() }) }
     }
 
     pub fn now(&self) -> Duration {
@@ -168,10 +168,23 @@ impl Timer {
         self.totals.lock().wall
     }
 
+    pub fn spent(&self) -> Spent {
+        *self.totals.lock()
+    }
+
+    /// Counts what an `earlier` timer of this process has measured of the same step.
+    pub fn add(&self, earlier: Spent) {
+        let Spent { began, processor, wall, save_wait_s } = &mut *self.totals.lock();
+        (*began, *save_wait_s) = (earlier.began.min(*began), *save_wait_s + earlier.save_wait_s);
+        for (sums, parts) in [(processor, earlier.processor), (wall, earlier.wall)] {
+            sums.parts_mut().into_iter().zip(parts.parts()).for_each(|(sum, (_, part))| *sum += part);
+        }
+    }
+
     /// Returns the breakdown since the last call.
     pub fn take(&self, threads: usize) -> Breakdown {
         let now = self.clocks.read();
-        let totals = std::mem::replace(&mut *self.totals.lock(), Totals { began: now, ..Totals::default() });
+        let totals = std::mem::replace(&mut *self.totals.lock(), Spent { began: now, ..Spent::default() });
         let [wall_s, process_s, idle_s] =
             std::array::from_fn(|clock| now[clock].saturating_sub(totals.began[clock]).as_secs_f64());
         let per_thread = |seconds: f64| seconds / threads as f64;

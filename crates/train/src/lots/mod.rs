@@ -13,11 +13,13 @@
 
 mod carried;
 mod delivery;
+mod finish;
 mod gates;
 mod offers;
 mod open;
 mod pace;
 mod part;
+mod share;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,6 +33,7 @@ pub(crate) use delivery::deliver;
 pub(crate) use offers::Offers;
 pub(crate) use open::Lot;
 pub use open::OpenLot;
+pub(crate) use share::{Share, Shares};
 
 use self::pace::Effort;
 use self::part::{Author, Label, Part};
@@ -43,6 +46,7 @@ pub struct Lots(Arc<Mutex<Kept>>);
 #[derive(Default)]
 struct Kept {
     parts: Vec<Arc<Part>>,
+    shares: Vec<share::Held>,
     /// What older parts may take beyond the plan.
     spare_bytes: usize,
     author: Option<Author>,

@@ -27,7 +27,8 @@ pub(crate) use sums::PackedSum;
 
 use self::loaded::LoadedStage;
 use self::tree::{Edge, LEVELS, Routes, replicas_by_chunk};
-use packed::{add_packed_gradient, pack_gradient};
+pub(crate) use packed::add_packed_gradient;
+use packed::pack_gradient;
 
 use crate::TrainError;
 use crate::context::Context;

@@ -1,0 +1,198 @@
+//! What a pass on whole layers leaves on each host until its step is committed, and which of that a later generation counts.
+//!
+//! Invariants:
+//! - A share counts whole or not at all. Its accounts have exactly what the units in its lists have counted.
+//! - Shares count together only if one generation has made or counted them all, and if no unit is in two of them.
+//! - All hosts see the same labels, and so count the same shares.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_net::collectives::Communicator;
+
+use super::{Keeper, Lots, PassKey};
+use crate::accounting::Accounts;
+use crate::dealing::Units;
+use crate::exec::{Spent, decode, encode};
+use crate::replicas::PackedSum;
+use crate::routing::Speculation;
+use crate::{TrainError, Trainer};
+
+/// All that one host has added to a step in one pass.
+pub(crate) struct Share {
+    pub key: PassKey,
+    /// With the lists of what is in the `sums`.
+    pub accounts: Accounts,
+    /// By bucket. A chunk may have several.
+    pub sums: Vec<Vec<PackedSum>>,
+    /// What a pass needs in order to route some microbatches again. Only rank 0 has it.
+    pub routes: Option<Bytes>,
+    /// The microbatches that the pass has run more than once, likewise.
+    pub replayed: usize,
+}
+
+/// A share on its host.
+#[derive(Clone)]
+pub(super) struct Held {
+    pub share: Arc<Share>,
+    /// The host's time in the step until then.
+    pub spent: Spent,
+    speculation: Speculation,
+    /// The one that has made it, and those that have counted it since.
+    generations: Vec<u128>,
+}
+
+/// What a host tells the others about a share.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Label {
+    pub key: PassKey,
+    pub units: Units,
+    /// Those in which it has sums, ascending.
+    pub buckets: Vec<usize>,
+    pub has_routes: bool,
+    pub replayed: usize,
+    speculation: Speculation,
+    generations: Vec<u128>,
+}
+
+/// A share that counts.
+pub(super) struct Counted {
+    /// Of its host.
+    pub rank: usize,
+    pub label: Label,
+    /// On that host.
+    pub held: Option<Held>,
+}
+
+/// The shares that a generation's hosts have agreed on, and have yet to use.
+#[derive(Default)]
+pub(crate) struct Shares(pub(super) Vec<Counted>);
+
+impl Trainer {
+    /// Call it at the end of a training pass on whole layers, once the weights have passed their check.
+    pub(crate) fn keep_share(&self, share: Share) {
+        let Some(Keeper { lots, generation, .. }) = &self.context.keeper else { return };
+        let (shares, key) = (&mut lots.0.lock().shares, share.key);
+        shares.retain(|old| old.share.key == key || old.share.key.step.abs_diff(key.step) == 1);
+        shares.push(Held {
+            share: Arc::new(share),
+            spent: self.context.pool.timer.spent(),
+            speculation: self.speculation,
+            generations: vec![*generation],
+        });
+    }
+}
+
+impl Lots {
+    /// Frees the shares of `step` and of all earlier ones.
+    pub fn forget_shares_up_to(&self, step: u64) {
+        self.0.lock().shares.retain(|held| held.share.key.step > step);
+    }
+
+    /// Call it before a pass that counts none of them.
+    pub(super) fn forget_shares_of(&self, key: PassKey) {
+        self.0.lock().shares.retain(|held| held.share.key != key);
+    }
+}
+
+impl Held {
+    fn label(&self) -> Label {
+        let Share { key, accounts, sums, routes, replayed } = &*self.share;
+        Label {
+            key: *key,
+            units: accounts.units.clone(),
+            buckets: (0..sums.len()).filter(|&bucket| !sums[bucket].is_empty()).collect(),
+            has_routes: routes.is_some(),
+            replayed: *replayed,
+            speculation: self.speculation,
+            generations: self.generations.clone(),
+        }
+    }
+}
+
+impl Shares {
+    /// All hosts of a generation on whole layers call it together. Each forgets its shares that do not count.
+    pub async fn agree(keeper: &Keeper, communicator: &Communicator) -> Result<Self, TrainError> {
+        let (own, has_doubts) = {
+            let kept = keeper.lots.0.lock();
+            (kept.shares.clone(), kept.has_doubts)
+        };
+        let offer = (Vec::from_iter(own.iter().map(Held::label)), has_doubts);
+        let (mut offered, mut is_doubted) = (Vec::new(), false);
+        for (rank, offer) in communicator.all_gather(encode(&offer)).await?.iter().enumerate() {
+            let (labels, has_doubts): (Vec<Label>, bool) = decode(rank, offer)?;
+            is_doubted |= has_doubts;
+            offered.extend(labels.into_iter().enumerate().map(|(place, label)| Counted {
+                rank,
+                label,
+                held: (rank == communicator.rank()).then(|| own[place].clone()),
+            }));
+        }
+        let mut counted = if is_doubted { Vec::new() } else { choose(offered) };
+        let still_own = counted.iter_mut().filter_map(|it| it.held.as_mut()).map(|held| {
+            held.generations.push(keeper.generation);
+            held.clone()
+        });
+        keeper.lots.0.lock().shares = still_own.collect();
+        Ok(Self(counted))
+    }
+
+    pub fn has(&self, key: PassKey) -> bool {
+        self.0.iter().any(|it| it.label.key == key)
+    }
+
+    /// The state with which an earlier generation began `step`.
+    pub fn speculation_at(&self, step: u64) -> Option<Speculation> {
+        self.0.iter().find(|it| it.label.key.step == step).map(|it| it.label.speculation)
+    }
+}
+
+/// Of each pass's shares, those that have the most units among all that one generation has made or counted.
+fn choose(mut offered: Vec<Counted>) -> Vec<Counted> {
+    let mut chosen = Vec::new();
+    while let Some(key) = offered.first().map(|it| it.label.key) {
+        let mut of_pass = Vec::from_iter(offered.extract_if(.., |it| it.label.key == key));
+        let mut units = BTreeMap::<u128, usize>::new();
+        for Label { generations, units: lists, .. } in of_pass.iter().map(|it| &it.label) {
+            let count: usize = lists.0.values().map(Vec::len).sum();
+            generations.iter().for_each(|&it| *units.entry(it).or_default() += count);
+        }
+        let (best, _) = units.into_iter().max_by_key(|&(_, count)| count).expect("a share has a generation");
+        of_pass
+            .retain(|it| it.label.generations.contains(&best) || planted(Bug::CountsAShareThatWasReplaced));
+        chosen.append(&mut of_pass);
+    }
+    chosen
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn share(rank: usize, step: u64, generations: &[u128], microbatches: &[u32]) -> Counted {
+        let label = Label {
+            key: PassKey { step, attempt: 0, capacity: 9, controllers: blake3::hash(b"") },
+            units: Units([((0, 0), microbatches.to_vec())].into()),
+            buckets: Vec::new(),
+            has_routes: false,
+            replayed: 0,
+            speculation: Speculation::default(),
+            generations: generations.to_vec(),
+        };
+        Counted { rank, label, held: None }
+    }
+
+    #[test]
+    fn a_host_that_returns_with_a_share_that_has_been_replaced_displaces_nothing() {
+        let offered = vec![
+            share(0, 5, &[1, 2], &[0, 1]),
+            share(1, 5, &[1], &[2, 3]),
+            share(2, 6, &[1], &[0]),
+            share(3, 5, &[2], &[2, 3, 4]),
+        ];
+        assert_eq!(Vec::from_iter(choose(offered).iter().map(|it| it.rank)), [0, 3, 2]);
+    }
+}
