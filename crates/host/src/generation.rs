@@ -9,11 +9,11 @@
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc};
 
-use futures::future::{BoxFuture, Either, OptionFuture, maybe_done, select, try_join};
+use futures::future::{BoxFuture, Either, maybe_done, select, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
-    time::{Instant, timeout_at},
+    time::Instant,
 };
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::{FileClient, FileError, Source};
@@ -29,13 +29,14 @@ use super::leader_link::{LeaderLink, Reporter};
 use super::vitals;
 use super::{Host, saver::Saver};
 use crate::chunk_reader::{ChunkReader, ReadError};
+use crate::recovery::recover;
 use crate::save_orders::SaveOrders;
 use crate::successor::Will;
-use crate::winding_up::{LotControl, WindingUp};
+use crate::winding_up::LotControl;
 use trimtab_protocol::{Assignment, Fault, Report, Role};
 use trimtab_train::{
-    Checkpoint, Checks, Compute, Inheritance, LateChunks, Lots, OpenLot, Origin, Resident, StepEnding,
-    StepOutput, Trainer,
+    Checks, Compute, Inheritance, LateChunks, Lots, OpenLot, Origin, Resident, StepEnding, StepOutput,
+    Trainer,
 };
 
 const TRAIN_CHANNEL: u8 = 0;
@@ -164,9 +165,14 @@ impl Generation {
     ) -> Result<(), Fault> {
         let (Self { host, mesh, lot, .. }, reporter) = (self, leader.reporter.clone());
         let (communicator, lots) = (mesh.communicator(TRAIN_CHANNEL), host.lots.lock().clone());
-        let origin = match inherited {
-            Some(inheritance) => Origin::Inherited(inheritance),
-            None => load_saved_step(host, reporter.assignment.wait().await, &communicator, leader).await?,
+        let start_saver =
+            async |assignment| Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
+        let (origin, early_saver) = match inherited {
+            Some(inheritance) => (Origin::Inherited(inheritance), None),
+            None => {
+                let assignment = reporter.assignment.wait().await;
+                recover(host, assignment, &communicator, leader, start_saver(assignment)).await?
+            }
         };
         let ((computed, mut to_save), (begun, has_begun)) =
             (mpsc::channel(UNSAVED_STEPS_MAX), oneshot::channel());
@@ -188,33 +194,47 @@ impl Generation {
             begun,
             computed,
         };
-        let training = move |compute| train(training, compute);
+        let control = lot.clone();
+        let training = move |compute| control.attend(train(training, compute));
         let training = async { host.train(|compute| lot.meter.clone().measure(compute, training)).await? };
         let saving = async {
             let assignment = reporter.assignment.wait().await;
             unsaved.add_permits(1);
-            let mut saver = Saver::start(host, assignment, mesh.communicator(SAVE_CHANNEL)).await;
+            let has_served = early_saver.is_some();
+            let mut saver = match early_saver {
+                Some(saver) => saver,
+                None => start_saver(assignment).await,
+            };
             let Ok(begun) = has_begun.await else { return Ok(()) };
             begun.check_against(assignment)?;
             deliver(host, assignment, begun.late).await?;
             // Until then the links are needed for the lost experts.
-            if begun.experts_served.await.is_ok() {
+            if !has_served && begun.experts_served.await.is_ok() {
                 reporter.report(Report::Serving).await;
                 saver.restore_copies(begun.lent).await?;
+            } else {
+                drop(begun.lent);
             }
             while let Some((output, permit)) = to_save.recv().await {
                 let output = output?;
                 if planted(Bug::LotFreedByTheUpdate) {
                     lots.forget_up_to(output.step);
+                    lots.forget_shares_up_to(output.step);
                 }
-                let commit_ack = saver.save(output, leader).await?;
+                let (step, commit_ack) = (output.step, saver.save(output, leader).await?);
                 drop(permit);
+                // Those of a step that is skipped would take their memory throughout the next.
+                lots.forget_shares_up_to(step);
                 if let Some(commit_ack) = commit_ack {
                     lots.forget_up_to(commit_ack.step);
                     saver.collect(&commit_ack).await;
                 }
             }
             Ok(())
+        };
+        let wind_up = || match self.role.placement.parallelism.has_whole_layers() {
+            true => lot.open.wind_up(),
+            false => communicator.cut_off(),
         };
         // A lost peer is reported at once, and the trainer goes on with its lot until the leader has answered.
         let saving = async {
@@ -227,7 +247,7 @@ impl Generation {
                 && lot.open.is_open()
             {
                 tracing::info!("winding up the group's work: {fault}");
-                communicator.cut_off();
+                wind_up();
                 reporter.report_failure(fault.clone()).await;
                 return std::future::pending().await;
             }
@@ -237,7 +257,7 @@ impl Generation {
         let both = try_join(saving, &mut training);
         tokio::select! {
             biased;
-            () = lot.interruption.cancelled() => communicator.cut_off(),
+            () = lot.interruption.cancelled() => wind_up(),
             outcome = both => return outcome.map(drop),
         }
         select(training, pin!(lot.open.closed())).await;
@@ -254,34 +274,6 @@ impl Begun {
         }
         Err(Fault::Refused(format!("it began from another state than that of the saved step {saved_step}")))
     }
-}
-
-async fn load_saved_step(
-    host: &Host,
-    assignment: &Assignment,
-    communicator: &Communicator,
-    leader: &mut LeaderLink,
-) -> Result<Origin, Fault> {
-    let Assignment { role: Role { job, .. }, saved_step: step, sources, awaits_repair_for, .. } = assignment;
-    tracing::debug!(target: "phase", step, rank = assignment.rank, phase = "recover");
-    let (resident, awaits_repair_until) = (Resident::default(), Instant::now() + *awaits_repair_for);
-    let mut in_memory = std::mem::replace(&mut *host.resident.lock(), resident.clone()).take();
-    let still_owned = sources.iter().filter_map(|source| in_memory.remove_entry(&source.index));
-    still_owned.for_each(|(index, chunk)| resident.insert(index, chunk));
-    drop(in_memory);
-    let files = host.files.loading(sources.iter().filter(|source| resident.get(source.index).is_none()));
-    load(host, files, job, sources, &resident).await?;
-    tracing::debug!(step, chunks = sources.len(), "loaded the saved step");
-    if Instant::now() < awaits_repair_until {
-        let _ = timeout_at(awaits_repair_until, leader.is_repaired.wait_for(|it| *it)).await;
-    }
-    // The last generation's groups go on until every host is ready. Its trainer must then end, since it shares the state.
-    communicator.all_reduce(&mut []).await.map_err(|error| link_fault(&assignment.members, &error))?;
-    let called_in = host.winding_up.lock().as_ref().map(WindingUp::call_in);
-    OptionFuture::from(called_in).await;
-    *host.winding_up.lock() = None;
-    let hashes = sources.iter().map(|source| (source.index, source.hash)).collect();
-    Ok((*step > 0).then(|| Checkpoint { step: *step, chunks: resident.take(), hashes }).into())
 }
 
 /// Reads the chunks of `sources` into `resident`, apart from those that it has as they were saved. If the generation ends

@@ -93,6 +93,10 @@ impl ComputeMeter {
         .await
     }
 
+    pub fn progress(&self) -> trimtab_job::StepProgress {
+        self.progress.read()
+    }
+
     fn count<T>(&self, has_threads: bool, call: impl FnOnce() -> T) -> T {
         if has_threads {
             self.threads.lock().entry(thread_id()).or_default();

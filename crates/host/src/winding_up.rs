@@ -1,14 +1,24 @@
-//! A generation that has been interrupted, and whose trainer goes on with its group's lot until the next one needs the rest.
+//! A generation that has been interrupted, and whose trainer goes on. A replica group does so until the next generation needs the
+//! rest of its lot. A pass on whole layers runs to its end without the hosts that are out, and the next generation waits for it.
 //!
-//! Invariant: from the interruption on, it writes no file, reports nothing, and talks only within its group.
+//! Invariant: from the interruption on, it writes no file and reports nothing. What goes wrong is the next generation's fault.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::Peer;
-use trimtab_protocol::Assignment;
+use trimtab_protocol::{Assignment, Fault, Role};
 use trimtab_train::OpenLot;
 
+use crate::faults::link_fault;
+use crate::roll_call::{Answer, Verdict};
 use crate::vitals::ComputeMeter;
+
+const PROGRESS_POLL: Duration = Duration::from_millis(100);
 
 /// What a generation shares with its process, so that its lot can outlive it. Cheap to clone.
 #[derive(Clone, Default)]
@@ -17,33 +27,83 @@ pub(super) struct LotControl {
     pub interruption: CancellationToken,
     /// Says that its task has ended, and so has dropped the trainer.
     pub ended: CancellationToken,
+    /// Set once the trainer is gone, with its fault if it had one.
+    outcome: Arc<SetOnce<Option<Fault>>>,
     /// The next generation takes it over, so that its vitals show the lot's progress.
     pub meter: ComputeMeter,
+}
+
+impl LotControl {
+    /// Runs the trainer, and notes how that has ended.
+    pub async fn attend(self, training: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
+        struct Cancelled<'a>(&'a SetOnce<Option<Fault>>);
+        impl Drop for Cancelled<'_> {
+            fn drop(&mut self) {
+                let _ = self.0.set(None);
+            }
+        }
+        let _unless_it_ends = Cancelled(&self.outcome);
+        training.await.inspect_err(|fault| _ = self.outcome.set(Some(fault.clone())))
+    }
 }
 
 /// Dropping it gives the lot up.
 pub(super) struct WindingUp {
     pub control: LotControl,
-    group: Vec<Peer>,
+    pub role: Role,
+    /// The ranks without which its pass goes on.
+    out: BTreeSet<usize>,
     pub task: AbortOnDropHandle<()>,
 }
 
 /// The hosts of this host's replica group.
-pub(super) fn own_group(assignment: &Assignment) -> impl Iterator<Item = &Peer> {
-    let groups = assignment.placement.parallelism.groups.iter();
-    let ranks = groups.filter(|ranks| ranks.contains(&(assignment.rank as u32))).flatten();
-    ranks.map(|&rank| &assignment.members[rank as usize])
+pub(super) fn own_group(role: &Role) -> impl Iterator<Item = &Peer> {
+    let groups = role.placement.parallelism.groups.iter();
+    let ranks = groups.filter(|ranks| ranks.contains(&(role.rank as u32))).flatten();
+    ranks.map(|&rank| &role.members[rank as usize])
 }
 
 impl WindingUp {
     pub fn begin(assignment: &Assignment, control: LotControl, task: AbortOnDropHandle<()>) -> Self {
         control.interruption.cancel();
-        Self { control, group: own_group(assignment).cloned().collect(), task }
+        Self { control, role: assignment.role.clone(), out: BTreeSet::new(), task }
     }
 
-    /// A lot counts only in a generation that has all of its hosts.
-    pub fn is_of_use_to(&self, members: &[Peer]) -> bool {
-        self.group.iter().all(|host| members.contains(host))
+    fn has_whole_layers(&self) -> bool {
+        self.role.placement.parallelism.has_whole_layers()
+    }
+
+    /// A group's lot counts only in a generation that has all of its hosts, and a pass only if it is of the next step.
+    pub fn is_of_use_to(&self, next: &Assignment) -> bool {
+        let is_next_step = || self.control.open.step().is_none_or(|step| step == next.saved_step + 1);
+        match (self.has_whole_layers(), next.placement.parallelism.has_whole_layers()) {
+            (true, true) => is_next_step(),
+            (false, false) => own_group(&self.role).all(|host| next.members.contains(host)),
+            _ => false,
+        }
+    }
+
+    pub fn answer(&self, next: &Assignment) -> Option<Answer> {
+        (self.control.open.is_open() && self.is_of_use_to(next)).then(|| Answer {
+            mesh_id: self.role.mesh_id,
+            size: self.role.members.len(),
+            rank: self.role.rank,
+            out: self.out.clone(),
+            broken_links: self.control.open.broken_links(),
+        })
+    }
+
+    /// Has its pass go on without those who are out, or ends it. Returns the pass in the first case.
+    pub fn obey(&mut self, verdict: Option<&Verdict>) -> Option<Pass> {
+        let Role { mesh_id, rank, members, .. } = &self.role;
+        let Some(Verdict { out, .. }) = verdict.filter(|it| it.mesh_id == *mesh_id && !it.out.contains(rank))
+        else {
+            self.task.abort();
+            return None;
+        };
+        self.out.extend(out);
+        self.control.open.leave_out(&Vec::from_iter(self.out.iter().copied()));
+        Some(Pass { control: self.control.clone(), members: members.clone() })
     }
 
     /// Returns when the group has finished the microbatches that it has begun.
@@ -51,5 +111,39 @@ impl WindingUp {
         self.control.open.call_in();
         let ended = self.control.ended.clone();
         async move { ended.cancelled().await }
+    }
+}
+
+/// An earlier generation's pass that a generation waits for.
+pub(super) struct Pass {
+    control: LotControl,
+    members: Arc<[Peer]>,
+}
+
+impl Pass {
+    /// Fails as soon as a link to a host that is not out has failed, so that another generation takes another roll call.
+    pub async fn end(&self) -> Result<(), Fault> {
+        let LotControl { open, outcome, .. } = &self.control;
+        tokio::select! {
+            biased;
+            outcome = outcome.wait() => match outcome {
+                // A pass that has been wound up ends in this way, whether or not it is complete.
+                None | Some(Fault::Closed(_) | Fault::Cut(_)) => Ok(()),
+                Some(fault) => Err(fault.clone()),
+            },
+            error = open.cut_off() => Err(link_fault(&self.members, &error)),
+        }
+    }
+
+    /// Completes once this host's experts have processed tokens again, or have no more to process.
+    pub async fn serves(&self) {
+        let LotControl { open, meter, .. } = &self.control;
+        let before = meter.progress();
+        while open.is_open()
+            && meter.progress().parts_done == before.parts_done
+            && before.parts_done < before.parts
+        {
+            tokio::time::sleep(PROGRESS_POLL).await;
+        }
     }
 }

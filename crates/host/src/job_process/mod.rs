@@ -58,8 +58,10 @@ pub(crate) enum ToJob {
 pub(crate) enum FromJob {
     Heartbeat,
     Report(GenerationId, Report),
-    /// The answer to a stop, once the generation's last thread has ended.
-    Stopped,
+    /// The answer to a stop, once the generation's last thread has ended, or else with the mesh in which a trainer goes on.
+    Stopped {
+        winds_up: Option<u128>,
+    },
     Recomputed(Answer),
     DataProbed(trimtab_protocol::data_probe::Answer),
 }

@@ -5,6 +5,7 @@
 //! - If the process dies or falls silent during a generation, the leader is told.
 //! - Time is counted in the supervisor's own ticks, so a host that was frozen does not wake up and blame its job.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,6 +55,8 @@ struct Resident {
     state: State,
     /// It is taken for frozen if it sends nothing for so many more ticks.
     patience_ticks: u32,
+    /// By mesh, for generations that have ended. A pass that goes on may need links that it has not had.
+    earlier_calls: BTreeMap<u128, PassingCalls>,
 }
 
 enum State {
@@ -66,8 +69,8 @@ struct Working {
     /// For a newcomer to a successor, this is the predecessor.
     generation: GenerationId,
     hosts: usize,
-    /// What the generation needs of the host. Such a newcomer has none yet.
-    started: Option<(PassingCalls, JobWrites)>,
+    /// The id of its mesh, and what it needs of the host. Such a newcomer has none yet.
+    started: Option<(u128, PassingCalls, JobWrites)>,
     /// With the id of its mesh.
     successor: Option<(u128, PassingCalls)>,
 }
@@ -140,6 +143,7 @@ impl Supervisor {
                     .take()
                     .map_or_else(|| vec![pass((*mesh_id, *rank))], |(_, calls)| calls);
                 working.started = Some((
+                    *mesh_id,
                     calls,
                     self.blob_store.expect_job_writes(generation.job.clone(), generation.number),
                 ));
@@ -179,8 +183,9 @@ impl Supervisor {
         self.next = None;
         self.lender.set_training(None);
         if let Some(resident) = &mut self.resident
-            && let State::Working(working) = &resident.state
+            && let State::Working(working) = &mut resident.state
         {
+            resident.earlier_calls.extend(working.started.take().map(|(mesh_id, calls, _)| (mesh_id, calls)));
             resident.process.send(ToJob::Order(order(working.generation.clone())));
             resident.state = State::Stopping { ticks: 0 };
         }
@@ -221,7 +226,8 @@ impl Supervisor {
         resident.patience_ticks = BEATS_PER_TIMEOUT;
         match message {
             FromJob::Heartbeat | FromJob::Recomputed(_) | FromJob::DataProbed(_) => None,
-            FromJob::Stopped => {
+            FromJob::Stopped { winds_up } => {
+                resident.earlier_calls.retain(|&mesh_id, _| Some(mesh_id) == winds_up);
                 resident.state = State::Idle { ticks: 0 };
                 None
             }
@@ -270,6 +276,7 @@ impl Supervisor {
             process: self.starter.start(),
             state: State::Idle { ticks: 0 },
             patience_ticks: START_TICKS,
+            earlier_calls: BTreeMap::new(),
         });
         resident.state =
             State::Working(Working { generation, hosts: role.members.len(), started: None, successor: None });

@@ -101,7 +101,7 @@ impl Generations {
                 host.winding_up
                     .lock()
                     .iter()
-                    .filter(|it| !it.is_of_use_to(&assignment.members))
+                    .filter(|it| !it.is_of_use_to(&assignment))
                     .for_each(|it| it.task.abort());
                 let work = match self.successor.take().filter(|(mesh_id, _)| *mesh_id == assignment.mesh_id) {
                     Some((_, successor)) => {
@@ -197,10 +197,11 @@ impl Generations {
                 let _ = work.task.await;
             }
             host.engines.close_if_failed();
-            if host.winding_up.lock().is_none() {
+            let winds_up = host.winding_up.lock().as_ref().map(|it| it.role.mesh_id);
+            if winds_up.is_none() {
                 host.threads.wait().await;
             }
-            FromJob::Stopped
+            FromJob::Stopped { winds_up }
         }
     }
 }
