@@ -118,6 +118,8 @@ pub enum Fault {
     NoticeEndsEarly,
     /// The leader stops with a write on its way, which reaches the store after another server has taken over.
     WriteOutlivesItsLeader,
+    /// Two or three hosts are killed or frozen within one pass, at once or one after another.
+    BurstInAPass,
 }
 
 impl Fault {
@@ -182,6 +184,22 @@ impl Fault {
         Self::SlowLog,
     ];
 
+    /// Faults that a step on whole layers should outlive.
+    pub const IN_STEPS: [Self; 12] = [
+        Self::KillIn(Phase::Dispatch),
+        Self::KillIn(Phase::Backward),
+        Self::KillIn(Phase::Write),
+        Self::KillIn(Phase::Recover),
+        Self::HostFrozen,
+        Self::HostIsolated,
+        Self::HostLosesPower,
+        Self::LinkCutOneWay,
+        Self::LeaderLinkCutOneWay,
+        Self::HostGetsNotice,
+        Self::BurstInAPass,
+        Self::BurstInAPass,
+    ];
+
     /// Faults of a cluster that has spot hosts.
     pub const SPOT: [Self; 3] = [Self::HostGetsNotice, Self::SpotHostsVanish, Self::NoticeEndsEarly];
 
@@ -198,6 +216,7 @@ impl Fault {
                 | AllCopiesAway
                 | StoreForgetsAPause
                 | JobPaused
+                | BurstInAPass
         )
     }
 
@@ -326,6 +345,7 @@ impl<T: Testbed> Nemesis<'_, T> {
             Fault::SpotHostsVanish => self.take_spot_hosts(false),
             Fault::NoticeEndsEarly => self.take_spot_hosts(true),
             Fault::WriteOutlivesItsLeader => self.delay_a_write(),
+            Fault::BurstInAPass => self.burst(&hosts),
         }
     }
 
@@ -370,6 +390,16 @@ impl<T: Testbed> Nemesis<'_, T> {
             .unwrap_or(Remedy { missed: true, ..Remedy::default() });
         remedy.stopped.push(first);
         remedy
+    }
+
+    fn burst(&mut self, hosts: &[Node]) -> Option<Remedy> {
+        let mut remedy = self.await_trigger(Phase::Backward, Disruption::Kill, Some(hosts[0]))?;
+        for &host in &hosts[1..2 + self.rng.index(2)] {
+            self.testbed.wait(self.rng.any_scale(1000));
+            self.testbed.disrupt(&[host], self.rng.pick(&[Disruption::Kill, Disruption::Freeze]));
+            remedy.stopped.push(host);
+        }
+        Some(remedy)
     }
 
     fn flap(&mut self, host: Node) -> Remedy {

@@ -34,6 +34,7 @@ pub struct Aim {
     pub newest_step_begun: u64,
     /// The phases that each host has entered since rank 0 last began a step.
     pub phases: BTreeMap<Node, Vec<Phase>>,
+    pub survivals: Survivals,
 }
 
 /// Work that a job would not have done without faults. It means nothing if there are several jobs.
@@ -43,6 +44,15 @@ pub struct Waste {
     pub restarts: usize,
     /// How often a step was begun that had been begun before.
     pub repeated_steps: usize,
+}
+
+/// How often steps on whole layers have outlived their generations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Survivals {
+    /// Passes were finished from complete shares.
+    pub finished: usize,
+    /// Passes ran again for only what the shares lacked.
+    pub completed: usize,
 }
 
 impl Aim {
@@ -69,7 +79,9 @@ pub struct Markers(pub Arc<Mutex<Aim>>);
 impl<S: Subscriber> Layer<S> for Markers {
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
         let (mut phase, mut step_begun, mut is_rank_0, mut is_stage) = (None, None, false, false);
+        let mut has_all_shares = None;
         event.record(&mut |field: &Field, value: &dyn fmt::Debug| match field.name() {
+            "has_all_shares" => has_all_shares = format!("{value:?}").parse::<bool>().ok(),
             "phase" => phase = Phase::parse(format!("{value:?}").trim_matches('"')),
             "begins" => step_begun = format!("{value:?}").parse::<u64>().ok(),
             "rank" => is_rank_0 = format!("{value:?}") == "0",
@@ -80,6 +92,8 @@ impl<S: Subscriber> Layer<S> for Markers {
         let Some(life) = running() else { return };
         let aim = &mut *self.0.lock();
         aim.waste.restarts += usize::from(is_rank_0 && phase == Some(Phase::Recover));
+        aim.survivals.finished += usize::from(is_rank_0 && has_all_shares == Some(true));
+        aim.survivals.completed += usize::from(is_rank_0 && has_all_shares == Some(false));
         if let Some(step) = step_begun.filter(|_| is_rank_0) {
             aim.waste.repeated_steps += usize::from(step <= aim.newest_step_begun);
             aim.newest_step_begun = step.max(aim.newest_step_begun);

@@ -113,6 +113,7 @@ impl Simulator {
         violations.extend(check(&cluster.recorder().history(), &expected));
         let (trace_hash, simulated_s) = (world.trace_hash(), world.now_s());
         Outcome {
+            survivals: Default::default(),
             violations,
             late: Vec::new(),
             landed: Vec::new(),

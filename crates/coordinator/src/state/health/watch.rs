@@ -163,6 +163,15 @@ impl JobHealth {
         (self.has_committed, self.waited_s, self.times_stuck, self.stall) = (true, 0.0, 0, None);
     }
 
+    /// Times a generation's first step by its own record, which with whole layers covers earlier generations too. Where every
+    /// step loses a host, no generation lasts from one commit to the next. Call it before [`Self::note_commit`].
+    pub fn time_first_step(&mut self, now: Instant, record: &StepRecord, save: &SaveConfig) {
+        let save_s = record.seconds.total() * save.mean_interval_steps();
+        if !self.has_committed && record.recomputed_microbatches > 0 && save_s > 0.0 {
+            self.pace.add_run(now, save_s, self.members.len());
+        }
+    }
+
     /// Steps of another size say nothing about how long the next ones should take.
     pub fn forget_pace(&mut self) {
         self.pace = Pace::default();

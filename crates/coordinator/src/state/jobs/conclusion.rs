@@ -61,6 +61,9 @@ impl State {
             generation.members.len(),
             [steps[0].step - 1, step],
         ));
+        if live.steward.is_some() {
+            live.health.time_first_step(now, &steps[0], &spec.save);
+        }
         live.health.note_commit(now, &steps, &spec.save);
         if spec.tokens_at(spec.save.next_after(step, spec.steps)) != spec.tokens_at(steps[0].step) {
             live.health.forget_pace();

@@ -1,6 +1,7 @@
 //! The leader's side of one generation: starting it, detecting that it must end, and stopping its hosts.
 //!
-//! Invariant: any fault ends it, and unsaved work is then dropped and computed again. For planned changes see `wind_down`.
+//! Invariant: any fault ends it. Its hosts keep their unsaved work for the next one only if nothing casts doubt on that. For planned
+//! changes see `wind_down`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,13 +41,17 @@ pub(crate) enum Ending {
 }
 
 impl Ending {
-    /// Whether it is only about which hosts are there, and casts no doubt on the others' arithmetic, memory or progress.
+    /// Whether it is only about which hosts and disks are there, and casts no doubt on the others' arithmetic, memory or progress.
     fn spares_finished_work(&self) -> bool {
         match self {
             Self::Dismissed | Self::Lost(_) => true,
-            Self::Faults(faults) => faults
-                .iter()
-                .all(|(_, fault)| matches!(fault, Fault::Closed(_) | Fault::Cut(_) | Fault::WorkerKilled(_))),
+            Self::Faults(faults) => faults.iter().all(|(_, fault)| {
+                use Fault::*;
+                matches!(
+                    fault,
+                    Closed(_) | Cut(_) | WorkerKilled(_) | Disk(..) | DiskFull { .. } | Unreadable(_)
+                )
+            }),
             _ => false,
         }
     }
@@ -281,7 +286,10 @@ impl State {
         let manifest_holders = copyset.iter().map(|peer| peer.id.clone()).collect();
         let roster = Roster { id, mesh_id: *mesh_id, members, sessions, manifest_holders };
         let generation = Generation { saved_at, ..self.watch_generation(roster, is_self_test) };
-        self.job(&generation.id.job).live.log_holders = log_holders_by_file(&assignments);
+        let live = &mut self.job(&generation.id.job).live;
+        live.log_holders = log_holders_by_file(&assignments);
+        live.steward =
+            assignments[0].placement.parallelism.has_whole_layers().then(|| generation.members[0].clone());
         let chunks = assignments[0].placement.chunks_by_owner();
         for ((member, assignment), owned_chunks) in generation.members.iter().zip(assignments).zip(chunks) {
             let last_rank =

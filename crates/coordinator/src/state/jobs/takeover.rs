@@ -68,12 +68,19 @@ impl State {
         for JobEntry { live, .. } in self.jobs.values_mut().filter(|it| it.is_adopted() && !it.live.driven) {
             (live.adopted_generation, live.awaits_fence, live.is_fence_due) = (None, true, true);
         }
-        Vec::from_iter(self.hosts.keys().cloned()).iter().for_each(|host| self.stop_earlier_work(host));
+        Vec::from_iter(self.hosts.keys().cloned()).iter().for_each(|host| self.end_earlier_work(host, true));
     }
 
+    /// For a host that has come too late to be adopted. The others have gone on without it.
     pub fn stop_earlier_work(&mut self, host: &HostId) {
+        self.end_earlier_work(host, false);
+    }
+
+    fn end_earlier_work(&mut self, host: &HostId, may_count: bool) {
         if let Some(running) = self.hosts.get_mut(host).and_then(|it| it.session.as_mut()?.running.take()) {
-            self.order([Order::Tell(host.clone(), protocol::Order::Stop(running.generation))]);
+            let goes_on = may_count && self.still_names(&running);
+            let end = if goes_on { protocol::Order::Interrupt } else { protocol::Order::Stop };
+            self.order([Order::Tell(host.clone(), end(running.generation))]);
         }
     }
 

@@ -68,7 +68,14 @@ pub(crate) fn choose_for(
     let is_cut_off = |id: &HostId| !state.hosts[id].backoff.dead_links.is_empty() && !ids.contains(&id);
     let leaves_holders =
         |cover: &Cover| has_holders(state, &state.jobs[job], |id| stays(cover, id) && !is_cut_off(id));
-    let smallest = choose(&state.hosts, ids, dead, now);
+    let mut smallest = choose(&state.hosts, ids, dead, now);
+    // The step would go with the steward, so the other end of its lone link goes, unless it has failed with others before.
+    if let Some(steward) = ids.iter().position(|&id| state.jobs[job].live.steward.as_ref() == Some(id))
+        && dead.peers(steward).count() == 1
+        && state.hosts.get(ids[steward]).is_some_and(|it| !is_suspect(it, ids, dead.peers(steward), now))
+    {
+        smallest = choose_sparing(&state.hosts, ids, dead, |host| host == steward, now);
+    }
     if leaves_holders(&smallest) {
         return smallest;
     }
