@@ -19,6 +19,10 @@ pub enum Bug {
     RepeatedRow,
     /// A replica of whole layers sends its gradient sums before its last microbatch has added to them.
     SumsLeaveBeforeTheLastVisit,
+    /// A microbatch that runs again also adds to the layers that have it.
+    ReplayAddsEverywhere,
+    /// What was in a lost host's sums does not run again.
+    LostSumsStillCount,
     /// The sums of a lot that is carried over are added twice.
     LotCountedTwice,
     /// Those of its first experts are left out.

@@ -22,6 +22,8 @@ use crate::exec::{Priority, Task};
 pub(crate) struct Backlog {
     /// All of a host's microbatches share it.
     allowance: Arc<Allowance>,
+    /// See [`Batch::adds`].
+    pub adds: bool,
     postponed: Mutex<Vec<(Bucket, Postponed)>>,
     answered: mpsc::UnboundedSender<Bucket>,
 }
@@ -36,7 +38,8 @@ impl Backlog {
         share: impl FnOnce(Arc<Self>) -> Share,
     ) -> Result<(), TrainError> {
         let (allowance, (answered, buckets)) = (batch.context.postponable.clone(), mpsc::unbounded());
-        let backlog = &Arc::new(Self { allowance, postponed: Mutex::default(), answered });
+        let backlog =
+            &Arc::new(Self { allowance, adds: batch.adds(), postponed: Mutex::default(), answered });
         let work_off = |bucket| async move {
             let backward = batch.task(microbatch, Direction::Backward, bucket);
             let task = Task { priority: Priority::Filler, name: "weights' gradients", ..backward };
@@ -59,6 +62,10 @@ impl Backlog {
         (unit, earlier): (u64, SuspendedGradient),
         backward: impl FnOnce(&mut UnitGradient) -> Output,
     ) -> Output {
+        if !self.adds {
+            // What is postponed and then dropped is never computed.
+            return UnitGradient::postponing(&[], unit, earlier, &Allowance::new(u64::MAX), backward).0;
+        }
         let (output, postponed) = UnitGradient::postponing(sums, unit, earlier, &self.allowance, backward);
         self.postponed.lock().extend(postponed.into_iter().map(|it| (bucket, it)));
         output

@@ -6,6 +6,7 @@
 //!
 //! Invariants:
 //! - No host joins the step's all-reduce before it has settled every sample that was sent to it.
+//! - A ring is not mended when a host is out. The samples that it leaves unchecked are made up for in later passes.
 //! - A host verifies the weights that it used before its result counts against it, so a flipped bit in them is
 //!   reported as damaged memory and not as wrong arithmetic.
 
@@ -74,20 +75,19 @@ async fn run_ring(
     let room = &Semaphore::new(room_kib);
     let send_own = async {
         let sizes = sizes;
-        // By first token, the next message of each token chunk whose input is on its way.
+        // By recording, the next message of each token chunk whose input is on its way.
         let mut under_way = BTreeMap::new();
+        let withdraw = |message| peers.send(next, Address::Sample(message), Vec::new());
         loop {
             match taken.recv().await.unwrap_or(Taken::End) {
-                Taken::Piece { first_token, input } => {
-                    let message = under_way.entry(first_token).or_insert_with(|| ring.begin(TO_SECOND));
+                Taken::Piece { recording, input } => {
+                    let message = under_way.entry(recording).or_insert_with(|| ring.begin(TO_SECOND));
                     peers.send(next, Address::Sample(*message), vec![encode(&Header::None), input])?;
                     message.piece += 1;
                 }
-                Taken::Sample(sample) => {
-                    let begun = match sample.unit {
-                        Unit::TokenChunk { first_token } => under_way.remove(&first_token),
-                        Unit::ExpertChunk { .. } | Unit::Calculation { .. } => None,
-                    };
+                Taken::Withdrawn { recording } => under_way.remove(&recording).map_or(Ok(()), withdraw)?,
+                Taken::Sample(sample, recording) => {
+                    let begun = recording.and_then(|it| under_way.remove(&it));
                     let message = begun.unwrap_or_else(|| ring.begin(TO_SECOND));
                     let size = batch.samplings[span].bytes_of(&sample);
                     // Samples share their expert's weights while they wait here, but each that has left may have a copy.
@@ -99,11 +99,13 @@ async fn run_ring(
                 Taken::End => break,
             }
         }
+        under_way.into_values().try_for_each(withdraw)?;
         ring.end(TO_SECOND)
     };
     let note_one_settled = move |(number, unit, size, taken_room)| async move {
-        peers.receive(next, Address::SampleSettled { span, number }).await?;
-        batch.context.keeper.iter().for_each(|keeper| keeper.lots.note_checked(unit));
+        if peers.unless_out(peers.receive(next, Address::SampleSettled { span, number }).await)?.is_some() {
+            batch.context.keeper.iter().for_each(|keeper| keeper.lots.note_checked(unit));
+        }
         batch.samplings[span].unsettled_bytes.send_modify(|bytes| *bytes -= size);
         drop(taken_room);
         Ok::<_, TrainError>(())
@@ -189,6 +191,14 @@ impl Ring<'_> {
         verified.map(drop).map_err(|error| error.on(context.rank))
     }
 
+    /// It is empty if the previous rank has no more to send, or is out.
+    async fn receive(&self, message: SamplePiece) -> Result<Vec<Bytes>, TrainError> {
+        let peers = &self.batch.peers;
+        Ok(peers
+            .unless_out(peers.receive(self.previous, Address::Sample(message)).await)?
+            .unwrap_or_default())
+    }
+
     /// Messages are taken at once, since a link holds only so much. The sender bounds how many are unsettled.
     async fn review_all(&self, hop: usize) -> Result<(), TrainError> {
         let Batch { context, peers, step, .. } = self.batch;
@@ -196,12 +206,7 @@ impl Ring<'_> {
         let (threads, one_in) = (context.pool.threads(), context.checks_one_in(self.previous, *step));
         let reviews = &Semaphore::new((2 * threads).div_ceil(one_in as usize).min(threads));
         let receive = move |number| async move {
-            let parts = peers
-                .receive(
-                    self.previous,
-                    Address::Sample(SamplePiece { span: self.span, hop, number, piece: 0 }),
-                )
-                .await?;
+            let parts = self.receive(SamplePiece { span: self.span, hop, number, piece: 0 }).await?;
             Ok((!parts.is_empty()).then_some(((number, parts), number + 1)))
         };
         let settle = move |(number, parts)| async move {
@@ -239,7 +244,9 @@ impl Ring<'_> {
                 (header, vec![input], expert, result)
             }
             (None, first) => {
-                let (header, pieces, result) = self.keep_pace(message, first).await?;
+                let Some((header, pieces, result)) = self.keep_pace(message, first).await? else {
+                    return Ok(None);
+                };
                 (header, pieces, None, result)
             }
         };
@@ -261,11 +268,12 @@ impl Ring<'_> {
     }
 
     /// Plays a token chunk's pieces as they come. It takes no turn, since it waits for the first host most of the time.
+    /// `None` if the rest never comes.
     async fn keep_pace(
         &self,
         mut message: SamplePiece,
         first: Bytes,
-    ) -> Result<((Unit, Results), Vec<Bytes>, u32), TrainError> {
+    ) -> Result<Option<((Unit, Results), Vec<Bytes>, u32)>, TrainError> {
         let (arrived, mut to_play) = mpsc::unbounded_channel();
         let receive = async move {
             let (mut header, mut piece, mut pieces) = (None, first, Vec::new());
@@ -273,16 +281,19 @@ impl Ring<'_> {
                 let _ = arrived.send(piece.clone());
                 pieces.push(piece);
                 if let Some(header) = header {
-                    return Ok((header, pieces));
+                    return Ok(Some((header, pieces)));
                 }
                 message.piece += 1;
-                (header, piece) =
-                    self.open(&self.batch.peers.receive(self.previous, Address::Sample(message)).await?)?;
+                let parts = self.receive(message).await?;
+                if parts.is_empty() {
+                    return Ok(None);
+                }
+                (header, piece) = self.open(&parts)?;
             }
         };
         let play = self.play(stream::poll_fn(move |context| to_play.poll_recv(context)).boxed());
-        let ((header, pieces), result) = try_join(receive, play).await?;
-        Ok((header, pieces, result))
+        let (whole, result) = try_join(receive, play).await?;
+        Ok(whole.map(|(header, pieces)| (header, pieces, result)))
     }
 
     async fn expert_of(&self, unit: Unit, sent: Vec<Bytes>) -> Result<Option<Arc<LoadedExpert>>, TrainError> {

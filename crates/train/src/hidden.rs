@@ -29,7 +29,7 @@ impl Boundary<'_> {
     /// Where microbatches are dealt, chooses the host on the upper side.
     pub async fn deal(&self) -> Result<(), TrainError> {
         let Some(dealing) = &self.batch.dealing else { return Ok(()) };
-        dealing.deal_on(self.batch, self.place()).await
+        dealing.deal_on(self.batch).await
     }
 
     /// Sends the [`pack`]ed values of each of the holder's chunks to the host that has that chunk on the other side.
@@ -39,7 +39,9 @@ impl Boundary<'_> {
         if let (Some(dealing), Direction::Backward, true) =
             (&self.batch.dealing, direction, self.batch.is_training)
         {
-            self.batch.credits.take(self.batch, dealing.partner(self.place(), true), self.layer).await?;
+            if !dealing.may_send_gradient(self.batch).await? {
+                return Ok(());
+            }
         }
         self.partners_in(to).try_for_each(|(rank, chunks)| {
             self.batch.peers.send(rank, address, parts.by_ref().take(chunks.len()).collect())
@@ -73,7 +75,7 @@ impl Boundary<'_> {
     /// Call it when the gradient from above has passed the layers below.
     pub fn note_used(&self) -> Result<(), TrainError> {
         let Some(dealing) = &self.batch.dealing else { return Ok(()) };
-        self.batch.credits.give(self.batch, dealing.partner(self.place(), false), self.layer)
+        dealing.note_used(self.batch)
     }
 
     /// In an evaluation, tells the hosts below that the head has scored the holder's chunks.
@@ -105,7 +107,7 @@ impl Boundary<'_> {
     fn partners_in(&self, layer: usize) -> std::vec::IntoIter<(usize, Range<usize>)> {
         let mine = &self.holder.chunks;
         if let Some(dealing) = &self.batch.dealing {
-            return vec![(dealing.partner(self.place(), layer < self.layer), mine.clone())].into_iter();
+            return vec![(dealing.partner(self.batch, layer < self.layer), mine.clone())].into_iter();
         }
         let shared =
             |it: &TokenHolder| (it.rank, it.chunks.start.max(mine.start)..it.chunks.end.min(mine.end));

@@ -25,7 +25,6 @@ mod backlog;
 mod batch;
 mod boundary;
 mod context;
-mod credit;
 mod cross_check;
 mod dealing;
 mod dispatch;

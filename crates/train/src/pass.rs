@@ -12,10 +12,10 @@ use trimtab_model::ChunkGradient;
 use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
 use crate::context::Context;
-use crate::dealing::Dealing;
+use crate::dealing::{Dealing, Earlier};
 use crate::exec::Peers;
-use crate::lots::{Carried, Lot, PassKey, deliver};
-use crate::replicas::LoadedModel;
+use crate::lots::{Carried, Lot, PassKey, Share, Survival, deliver};
+use crate::replicas::{LoadedModel, PackedSum};
 use crate::routing::{lead_capacity, leeways};
 use crate::sampling::{Sampling, TakenSamples};
 use crate::state::Gradients;
@@ -30,6 +30,8 @@ pub(crate) struct Purpose {
     /// `None` in an evaluation.
     pub training: Option<PassKey>,
     pub carried: Carried,
+    /// With whole layers. The pass adds only what that lacks.
+    pub earlier: Earlier,
     /// Which of `eval.sets` is evaluated, if not the job's own data.
     pub set: Option<usize>,
 }
@@ -60,12 +62,12 @@ impl Trainer {
         peers: Peers,
         layout: BatchLayout,
         read: Reader<'_>,
-        Purpose { training, carried, set }: Purpose,
+        Purpose { training, carried, earlier, set }: Purpose,
     ) -> Result<(Accounts, Gradients), TrainError> {
         let (context, parallelism) = (&self.context, &self.context.placement.parallelism);
         let (step, capacity) = training.map_or((self.state.step, u64::MAX), |key| (key.step, key.capacity));
         let sampling = |span| Sampling::new(context, span, training.map(|_| (step, peers.pass())));
-        let (samplings, samples) = context.holders.spans.iter().map(sampling).unzip();
+        let (samplings, samples): (Vec<_>, _) = context.holders.spans.iter().map(sampling).unzip();
         let schedule = schedule(context, &layout, &self.speeds, step, &carried.done);
         context.spare.set_frugal(context.has_whole_layers() && training.is_some() && self.checks_many(step));
         let in_flight = self.in_flight(training.map(|_| step));
@@ -74,9 +76,10 @@ impl Trainer {
             lane_count(&context.job, &layout, &context.placement, group, counts)
         };
         let turns = schedule.microbatches_of[context.group()].len();
-        let dealing = context
-            .has_whole_layers()
-            .then(|| Dealing::new(context, (step, &layout), in_flight, self.standing.clone()));
+        let deal = || {
+            Dealing::new(context, peers.clone(), (step, &layout, in_flight), self.standing.clone(), earlier)
+        };
+        let dealing = context.has_whole_layers().then(deal).transpose()?;
         if training.is_some() {
             let layers =
                 (0..context.model().moe_layers()).filter_map(|it| context.holders.ep_rank(context.rank, it));
@@ -90,7 +93,10 @@ impl Trainer {
         };
         let leeways = leeways(context, &schedule, &token_holders, training.is_some());
         let empty = self.empty_accounts(training.is_some(), set);
-        let batch = Batch {
+        let kept_key = training.filter(|_| !self.checks_many(step));
+        let lot = Lot::new(context, kept_key, self.speculation, turns, empty);
+        let model = LoadedModel::empty(context.model().moe_layers());
+        let batch = &Batch {
             context,
             peers,
             step,
@@ -101,35 +107,36 @@ impl Trainer {
             read,
             end_of_text: set
                 .map_or(context.job.spec.model.end_of_text, |set| self.eval_sets[set].end_of_text),
-            token_holders,
-            dealing,
-            leeways,
-            schedule,
+            token_holders: &token_holders,
+            dealing: dealing.as_ref(),
+            visit: None,
+            leeways: &leeways,
+            schedule: &schedule,
             speeds: &self.speeds,
             controllers: &self.state.controllers,
-            model: LoadedModel::empty(context.model().moe_layers()),
-            lot: Lot::new(
-                context,
-                training.filter(|_| !self.checks_many(step)),
-                self.speculation,
-                turns,
-                empty,
-            ),
-            credits: Default::default(),
-            carried,
-            samplings,
+            model: &model,
+            lot: &lot,
+            carried: &carried,
+            samplings: &samplings,
         };
-        batch.dealing.iter().try_for_each(|dealing| dealing.open(&batch))?;
-        let listening =
-            OptionFuture::from(batch.dealing.as_ref().map(|dealing| dealing.listen(&batch).boxed()));
-        let gradients = tokio::select! {
+        let survival = (context.keeper.as_ref().zip(kept_key).filter(|_| dealing.is_some()))
+            .map(|(keeper, key)| Survival::begin(&keeper.open, batch.peers.communicator(), key));
+        let (gradients, sums) = tokio::select! {
             biased;
-            Some(Err(error)) = listening => return Err(error),
-            gradients = self.compute(&batch, samples) => gradients?,
-            error = batch.lot.wind_up(&batch) => return Err(error),
+            Some(error) = OptionFuture::from(survival.as_ref().map(Survival::follow)) => return Err(error),
+            outcome = self.compute(batch, samples, survival.as_ref()) => outcome?,
+            error = lot.wind_up(batch) => return Err(error),
         };
-        let units = batch.dealing.as_ref().map(Dealing::take_units).unwrap_or_default();
-        Ok((Accounts { units, ..batch.lot.take_accounts(&batch) }, gradients))
+        let units = dealing.as_ref().map(Dealing::take_units).unwrap_or_default();
+        let accounts = Accounts { units, ..lot.take_accounts(batch) };
+        if let (Some(survival), Some(dealing), Some(key)) = (&survival, &dealing, kept_key) {
+            let (routes, replayed) = dealing.routes_and_replays();
+            self.keep_share(Share { key, accounts: accounts.clone(), sums, routes, replayed });
+            if survival.is_wound_up() {
+                return Err(survival.leave().await);
+            }
+        }
+        Ok((accounts, gradients))
     }
 
     /// Whether far more units are checked than usual. Lots are then of no use, since a group that is cut off takes no samples.
@@ -145,7 +152,13 @@ impl Trainer {
         if trained_step.is_some_and(|step| self.checks_many(step)) { planned.div_ceil(2) } else { planned }
     }
 
-    async fn compute(&self, batch: &Batch<'_>, samples: Vec<TakenSamples>) -> Result<Gradients, TrainError> {
+    /// With a `survival` it also returns this host's sums, by bucket. If that is wound up, the gradients are incomplete.
+    async fn compute(
+        &self,
+        batch: &Batch<'_>,
+        samples: Vec<TakenSamples>,
+        survival: Option<&Survival<'_>>,
+    ) -> Result<(Gradients, Vec<Vec<PackedSum>>), TrainError> {
         let (Batch { context, peers, model, lot, carried, .. }, replicas) = (batch, &self.replicas);
         let is_forward_busy = self.forward_pass_needs_the_link();
 
@@ -179,21 +192,30 @@ impl Trainer {
             lot.end(batch);
             // Those that were given up have not passed every bucket.
             passes.iter().for_each(Semaphore::close);
-            batch.credits.settle(batch).await
+            Ok(())
         };
 
         let buckets = context.chunks.buckets().rev().filter(|_| batch.is_training);
         let reductions =
-            try_join_all(buckets.map(|bucket| self.reduce(batch, bucket, &passes[bucket.index()])));
+            try_join_all(buckets.map(|bucket| self.reduce(batch, bucket, &passes[bucket.index()], survival)));
         // Meanwhile other hosts compute a sample of this host's units again.
         let cross_checks = lot.unless_cut_off(batch, cross_check::run(batch, samples));
-        let (_, (), (), gradients, ()) =
+        let (_, (), (), reduced, ()) =
             try_join5(weights, lead_capacity(batch), microbatches, reductions, cross_checks).await?;
         if !batch.is_training {
             try_join_all(context.chunks.buckets().map(|bucket| replicas.check(context, model, bucket)))
                 .await?;
         }
-        Ok(gradients.into_iter().flatten().collect())
+        let (gradients, mut sums): (Vec<_>, Vec<_>) = reduced.into_iter().rev().unzip();
+        // Replays may have used a bucket after its sums were taken.
+        for (bucket, kept) in
+            context.chunks.buckets().zip(&mut sums).filter(|_| survival.is_some_and(Survival::is_wound_up))
+        {
+            batch.dealing.iter().for_each(|dealing| dealing.seal(bucket));
+            kept.extend(replicas.take_sums(context, model, bucket).await.pack(context).await);
+            replicas.check(context, model, bucket).await?;
+        }
+        Ok((gradients.into_iter().flatten().collect(), sums))
     }
 
     async fn stream_microbatches(
@@ -232,7 +254,8 @@ impl Trainer {
         batch: &Batch<'_>,
         bucket: Bucket,
         passes: &Semaphore,
-    ) -> Result<Vec<(u32, ChunkGradient)>, TrainError> {
+        survival: Option<&Survival<'_>>,
+    ) -> Result<(Vec<(u32, ChunkGradient)>, Vec<PackedSum>), TrainError> {
         let (Batch { context, peers, model, lot, .. }, replicas) = (batch, &self.replicas);
         let reduce = async {
             if replicas.holds_any(bucket) {
@@ -245,12 +268,20 @@ impl Trainer {
             batch.dealing.iter().for_each(|dealing| dealing.seal(bucket));
             lot.release(batch, replicas, bucket).await;
             let sums = replicas.take_sums(context, model, bucket).await;
-            let packed = if lot.is_kept() { sums.pack(context).await } else { Vec::new() };
-            let to_owners = replicas.reduce(context, peers, sums);
+            let is_kept = lot.is_kept() || survival.is_some();
+            let mut packed = if is_kept { sums.pack(context).await } else { Vec::new() };
+            let of_share = if survival.is_some() { std::mem::take(&mut packed) } else { Vec::new() };
+            let to_owners = async {
+                tokio::select! {
+                    biased;
+                    Some(()) = OptionFuture::from(survival.map(Survival::wound_up)) => Ok(Vec::new()),
+                    gradients = replicas.reduce(context, peers, sums) => gradients,
+                }
+            };
             let seal = async {
                 replicas.check(context, model, bucket).await.map(|()| lot.seal(batch, bucket, packed))
             };
-            Ok(try_join(lot.unless_cut_off(batch, to_owners), seal).await?.0)
+            Ok((try_join(lot.unless_cut_off(batch, to_owners), seal).await?.0, of_share))
         };
         Ok(try_join(reduce, replicas.prepare_check(context, model, bucket)).await?.0)
     }

@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::collectives::mesh::{Envelope, Member};
+use crate::collectives::mesh::{Breach, Envelope, Member};
 use crate::collectives::{Mesh, MeshError, MeshErrorKind, MeshOptions, Priority, Tag};
 
 /// One member's end of a channel of a mesh. Clones share it, and keep the mesh's links open.
@@ -105,9 +105,56 @@ impl Communicator {
         outcome.map_err(|kind| self.member.fail(MeshError { peer, kind }))
     }
 
-    /// Call it after cancelling the wait for a message that will never be sent, which is otherwise remembered for good.
-    pub fn forget(&self, peer: usize, tag: Tag) {
-        self.member.link(peer).iter().for_each(|link| link.forget(Envelope { channel: self.channel, tag }));
+    /// Drops what is left of exchanges whose sequence `is_earlier`: messages that nobody asked for, and waits that were cancelled.
+    pub fn discard_earlier(&self, is_earlier: impl Fn(u64) -> bool) {
+        let is_stale = |Envelope { channel, tag }| {
+            channel == self.channel && tag.kind != Tag::COLLECTIVE && is_earlier(tag.sequence)
+        };
+        let links = self.member.links().into_iter().chain(self.member.link(self.rank()));
+        links.for_each(|link| link.discard(is_stale));
+    }
+
+    /// Lets the links of all channels fail singly, or ends that. The mesh then fails if any of them has.
+    pub fn set_tolerant(&self, is_tolerant: bool) {
+        self.member.set_tolerant(is_tolerant);
+    }
+
+    /// Breaks the link to `peer` for good. Only a tolerant member goes on.
+    pub fn exclude(&self, peer: usize) {
+        self.member.exclude(peer);
+    }
+
+    /// Whether the link to `peer` has ended while the mesh goes on.
+    pub fn is_broken(&self, peer: usize) -> bool {
+        !self.member.failure.initialized() && self.member.broken.borrow().contains_key(&peer)
+    }
+
+    /// Whether that is because of [`Self::exclude`].
+    pub fn is_excluded(&self, peer: usize) -> bool {
+        !self.member.failure.initialized()
+            && self.member.broken.borrow().get(&peer) == Some(&Breach::Excluded)
+    }
+
+    /// Waits until `peer` is excluded, or the mesh has failed.
+    pub async fn exclusion(&self, peer: usize) {
+        let mut changes = self.member.broken.subscribe();
+        tokio::select! {
+            biased;
+            _ = self.failure() => {}
+            _ = changes.wait_for(|broken| broken.get(&peer) == Some(&Breach::Excluded)) => {}
+        }
+    }
+
+    /// Waits until the broken links to peers that are not excluded differ from those `known`, and returns them.
+    pub async fn outages(&self, known: &[MeshError]) -> Vec<MeshError> {
+        let (mut changes, mut outages) = (self.member.broken.subscribe(), Vec::new());
+        let changed = changes.wait_for(|broken| {
+            let failed = broken.iter().filter(|(_, breach)| **breach != Breach::Excluded);
+            outages = failed.map(|(&peer, breach)| breach.error(peer)).collect();
+            outages != known
+        });
+        drop(changed.await);
+        outages
     }
 
     /// Names the peers whose links are to stay open if the mesh fails because of any other.

@@ -1,63 +1,85 @@
 //! Where hosts hold whole layers, any replica of a span takes any microbatch, and no schedule says which.
 //!
-//! A *visit* is one microbatch in one span on one replica. While its experts compute, the replica deals it to one of the
-//! next span's, by their queues, their loads and its links to them. The gradient comes back the same way. The host on which
-//! a microbatch ends deals the one that is a window later to the first span.
+//! The [steward](steward) deals each *run* of a microbatch to the first span. A *visit* is one run in one span on one
+//! replica. While its experts compute, the replica deals the run to one of the next span's, by their queues, their loads and
+//! its links to them. The gradient comes back the same way.
 //!
-//! Invariants:
-//! - At most a window of microbatches is in flight, and the replicas of each span together have room for so many. A
-//!   microbatch therefore never waits for room, and no replica takes more than it has room for.
-//! - The oldest unfinished microbatch is in flight and waits for no later one, so a pass cannot deadlock.
-//! - A span is *closed* once the last window of microbatches has gone through it, since all others have ended by then.
+//! When a host is out, the microbatches in its sums and in its hands run again, and add only to the spans that lack them.
+//! The [ledger] decides that, and the [book] has them routed as before.
+//!
+//! Invariant: at most a window of runs is in flight, and the replicas of each span together have room for so many. A run
+//! therefore waits for room only just after a loss.
 
 mod bids;
-mod directory;
+mod book;
+mod credit;
+mod ledger;
 mod offers;
+mod requests;
+mod steward;
 mod units;
+mod visit;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::future::{try_join, try_join_all};
+use futures::future::{OptionFuture, try_join3};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SetOnce, oneshot};
-use tokio::time::Instant;
+use tokio::sync::{SetOnce, watch};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_job::BatchLayout;
 use trimtab_job::placement::{Bucket, MachineSpeeds, Replica};
 
 pub(crate) use bids::Standing;
+pub(crate) use book::Entry;
+pub(crate) use steward::STEWARD;
 pub(crate) use units::Units;
+pub(crate) use visit::Visit;
 
 use self::bids::{Bid, Leg, Size, Workload};
-use self::directory::Directory;
-use self::offers::Request;
+use self::book::Book;
+use self::credit::Credits;
+use self::ledger::{Ledger, Run};
+use self::steward::{Report, Steward};
 use self::units::layers_adding_to;
-use crate::batch::{Batch, Direction, Microbatch};
+use crate::TrainError;
+use crate::batch::Batch;
 use crate::context::Context;
 use crate::error::garbled;
-use crate::exec::{Address, Place};
-use crate::routing::shares_capacity;
-use crate::{TrainError, microbatch};
+use crate::exec::{Peers, Place};
 
-/// Each replica of the first span begins with so many microbatches. The rest of the window goes to those that get on.
-const OPENING_VISITS: usize = 2;
 /// A visit's operations for each multiply-add of its forward pass.
 const FLOP_PER_MAC: f64 = 6.0;
 
+/// What an earlier pass of the same key has left. Only the steward needs it.
+#[derive(Default)]
+pub(crate) struct Earlier {
+    /// What is in the sums that count.
+    pub done: Units,
+    /// That pass's book. Without it nothing may be done.
+    pub routes: Option<Bytes>,
+}
+
 /// One host's side of the dealing in one pass.
 pub(crate) struct Dealing {
-    pub directory: Directory,
+    /// It is empty on all hosts but the steward.
+    pub book: Book,
+    steward: Option<Steward>,
+    /// For what concerns the whole pass.
+    peers: Peers,
+    /// The ranks that are out.
+    out: watch::Receiver<BTreeSet<usize>>,
     spans: Vec<Span>,
-    window: usize,
-    /// The microbatches that are in flight from the start.
-    opening: usize,
+    credits: Credits,
     standing: Arc<Mutex<Standing>>,
     state: Mutex<State>,
+    /// The visits that this host has taken, until they are started.
+    arrivals: mpsc::UnboundedSender<Arc<Visit>>,
+    unstarted: Mutex<Option<mpsc::UnboundedReceiver<Arc<Visit>>>>,
     /// By rank.
     requests_sent: Mutex<BTreeMap<usize, usize>>,
 }
@@ -67,12 +89,7 @@ struct Span {
     replicas: Vec<Replica>,
     /// This host's place among them.
     position: Option<usize>,
-    /// The microbatches that this host has taken.
-    arrivals: mpsc::UnboundedSender<usize>,
-    unstarted: Mutex<Option<mpsc::UnboundedReceiver<usize>>>,
-    /// On the first replica, a permit for each of the last microbatches that has gone through.
-    last_ones: Semaphore,
-    /// How many this host has taken, once the span is closed.
+    /// This host's visits that add to it, once it has every microbatch.
     visits: SetOnce<usize>,
 }
 
@@ -80,13 +97,10 @@ struct State {
     workload: Workload,
     /// [`busy_s`], when the host last measured its pace.
     busy_s: f64,
-    /// By span.
-    taken: Vec<usize>,
-    /// The ranks from which a microbatch has come to the start of a span, and to which it has gone there.
-    senders: BTreeMap<Place, usize>,
-    receivers: BTreeMap<Place, usize>,
-    /// By span and microbatch, for the visits that are still on their way forward.
-    on_forwarded: BTreeMap<(usize, usize), oneshot::Sender<()>>,
+    /// By span and run.
+    visits: BTreeMap<(usize, u32), Arc<Visit>>,
+    /// By span, the visits that the steward has been told to count.
+    counted: Vec<usize>,
     units: Units,
     sealed: Units,
 }
@@ -101,50 +115,57 @@ impl Dealing {
     /// For a pass that has at most so many microbatches `in_flight`.
     pub fn new(
         context: &Context,
-        (step, layout): (u64, &BatchLayout),
-        in_flight: usize,
+        peers: Peers,
+        (step, layout, in_flight): (u64, &BatchLayout, usize),
         standing: Arc<Mutex<Standing>>,
-    ) -> Self {
+        Earlier { done, routes }: Earlier,
+    ) -> Result<Self, TrainError> {
         let span = |layers: &Range<usize>| {
-            let (replicas, (arrivals, unstarted)) = (context.replicas(layers.start, step), mpsc::unbounded());
-            Span {
-                layers: layers.clone(),
-                position: replicas.iter().position(|it| it.rank == context.rank),
-                replicas,
-                arrivals,
-                unstarted: Mutex::new(Some(unstarted)),
-                last_ones: Semaphore::new(0),
-                visits: SetOnce::new(),
-            }
+            let replicas = context.replicas(layers.start, step);
+            let position = replicas.iter().position(|it| it.rank == context.rank);
+            Span { layers: layers.clone(), position, replicas, visits: SetOnce::new() }
         };
         let spans = Vec::from_iter(context.holders.spans.iter().map(|it| span(&it.layers)));
-        let rooms = spans.iter().map(|span| span.replicas.iter().map(|it| it.room).sum());
-        let window = rooms.fold(in_flight.min(layout.microbatches), usize::min);
+        let steward = (context.rank == STEWARD).then(|| {
+            let done = Vec::from_iter(spans.iter().map(|span| done.of(span.layers.start)));
+            let replicas = spans.iter().map(|span| span.replicas.clone()).collect();
+            let is_done = |span: usize, microbatch| done[span].contains(&(microbatch as u32));
+            Steward::new(Ledger::new(replicas, [layout.microbatches, in_flight], is_done))
+        });
         let rows = layout.tokens() as f64 * rows_per_token(context, 0..context.model().moe_layers());
         let excess_rows = standing.lock().excess_rows;
         let state = State {
             workload: Workload::new(excess_rows, rows_max(context, rows), layout.microbatches),
             busy_s: busy_s(context),
-            taken: vec![0; spans.len()],
-            senders: BTreeMap::new(),
-            receivers: BTreeMap::new(),
-            on_forwarded: BTreeMap::new(),
+            visits: BTreeMap::new(),
+            counted: vec![0; spans.len()],
             units: Units::default(),
             sealed: Units::default(),
         };
-        Self {
-            directory: Directory::default(),
-            opening: opening_ranks(&spans[0].replicas).count().min(window),
+        let (arrivals, unstarted) = mpsc::unbounded();
+        peers.discard_earlier();
+        Ok(Self {
+            book: routes.map_or_else(|| Ok(Book::default()), |it| Book::from_bytes(&it))?,
+            steward,
+            out: context.keeper.as_ref().map(|it| it.open.clone()).unwrap_or_default().watch_out(),
             spans,
-            window,
+            credits: Credits::new(peers.clone()),
+            peers,
             standing,
             state: Mutex::new(state),
+            arrivals,
+            unstarted: Mutex::new(Some(unstarted)),
             requests_sent: Mutex::default(),
-        }
+        })
     }
 
     fn own_spans(&self) -> impl Iterator<Item = usize> + Clone {
         (0..self.spans.len()).filter(|&span| self.spans[span].position.is_some())
+    }
+
+    /// The run's microbatch at the first layer of a span.
+    fn place(&self, run: Run, span: usize) -> Place {
+        Place { microbatch: run.microbatch, layer: self.spans[span].layers.start }
     }
 
     /// The visits to a layer of experts that the plan expects of this host, among so many `microbatches`.
@@ -156,86 +177,33 @@ impl Dealing {
         ((0..context.model().moe_layers()).map(share).sum::<f64>() * microbatches as f64).ceil() as usize
     }
 
-    /// Takes this host's part of the first microbatches. Call it before [`Self::listen`], so that they find room.
-    pub fn open(&self, batch: &Batch) -> Result<(), TrainError> {
-        let rank = batch.context.rank;
-        let own = (0..self.opening).zip(opening_ranks(&self.spans[0].replicas)).filter(|&(_, it)| it == rank);
-        own.into_iter().try_for_each(|(microbatch, _)| self.take(batch, Place { microbatch, layer: 0 }, rank))
-    }
-
-    /// Runs this host's visits until its spans are closed. `passed` is told of each bucket to which one has added.
+    /// Runs this host's visits until the pass is complete. `passed` is told of each bucket to which one has added.
     pub async fn run(&self, batch: &Batch<'_>, passed: &(dyn Fn(Bucket) + Sync)) -> Result<(), TrainError> {
-        let serve = |span: usize| {
-            let arrivals = self.spans[span].unstarted.lock().take().expect("a pass runs once");
-            let visit = move |number| self.visit(batch, span, number, passed);
-            try_join(self.close(batch, span), arrivals.map(Ok).try_for_each_concurrent(None, visit)).boxed()
-        };
-        try_join_all(Vec::from_iter(self.own_spans().map(serve))).await?;
+        let arrivals = self.unstarted.lock().take().expect("a pass runs once");
+        let visits = arrivals.map(Ok).try_for_each_concurrent(None, |visit| self.visit(batch, visit, passed));
+        let lead = OptionFuture::from(self.steward.as_ref().map(|it| it.run(self, batch)));
+        try_join3(self.listen(batch).boxed(), lead.map(Option::transpose).boxed(), visits.boxed()).await?;
         if batch.is_training {
             batch.context.pool.progress.finish();
         }
         Ok(())
     }
 
-    async fn visit(
-        &self,
-        batch: &Batch<'_>,
-        span: usize,
-        number: usize,
-        passed: &(dyn Fn(Bucket) + Sync),
-    ) -> Result<(), TrainError> {
-        let (model, Span { layers, replicas, .. }) = (batch.context.model(), &self.spans[span]);
-        let microbatch = Microbatch { number, turn: number };
-        let passed = |bucket: Bucket| {
-            let layer = bucket.index() / 2;
-            let tied = Bucket::Stage(model.head_stage);
-            let is_tied = layer == model.moe_layers() && layer != model.head_stage;
-            for bucket in [bucket].into_iter().chain(is_tied.then_some(tied)) {
-                self.state.lock().units.add(bucket, layer, number);
-                passed(bucket);
-            }
-        };
-        let [(on_forwarded, forwarded), (on_answered, answered)] =
-            [oneshot::channel::<()>(), oneshot::channel()];
-        self.state.lock().on_forwarded.insert((span, number), on_forwarded);
-        let share = microbatch::visit(batch, microbatch, layers.clone(), &passed, on_answered);
-        let begin = async |microbatch: usize, end: usize| match span == 0 && microbatch < end {
-            true => self.deal(batch, Place { microbatch, layer: 0 }).await.map(drop),
-            false => Ok(()),
-        };
-        // Each of the two ends when its sender is dropped.
-        let on_the_way_up = async {
-            let _ = forwarded.await;
-            if number + self.window >= batch.layout.microbatches {
-                self.request(batch, replicas[0].rank, &Request::Last { span })?;
-            }
-            begin(number + self.opening, self.window).await
-        };
-        let on_the_way_down = async {
-            let _ = answered.await;
-            self.advance(batch.context, (span, number), None);
-            begin(number + self.window, batch.layout.microbatches).await
-        };
-        futures::try_join!(batch.lot.run(batch, microbatch, share), on_the_way_up, on_the_way_down).map(drop)
+    fn close(&self, span: usize) {
+        let _ = self.spans[span].visits.set(self.state.lock().counted[span]);
     }
 
-    /// Waits until this host will be dealt nothing more in the span. The word spreads along a binary tree.
-    async fn close(&self, batch: &Batch<'_>, span: usize) -> Result<(), TrainError> {
-        let Span { replicas, position, arrivals, last_ones, visits, .. } = &self.spans[span];
-        let position = position.expect("it is one of this host's");
-        match position.checked_sub(1) {
-            Some(before) => {
-                drop(batch.peers.receive(replicas[before / 2].rank, Address::Closed { span }).await?)
-            }
-            None => drop(last_ones.acquire_many(self.window as u32).await),
-        }
-        arrivals.close_channel();
-        let _ = visits.set(self.state.lock().taken[span]);
-        let mut children = replicas.iter().skip(2 * position + 1).take(2);
-        children.try_for_each(|child| batch.peers.send(child.rank, Address::Closed { span }, Vec::new()))
+    /// Takes in the steward's last word, which may be the first that this host hears of those who are `out`.
+    fn complete(&self, batch: &Batch, out: &[usize]) {
+        batch.context.keeper.iter().filter(|_| !out.is_empty()).for_each(|it| it.open.leave_out(out));
+        (0..self.spans.len()).for_each(|span| self.close(span));
+        self.arrivals.close_channel();
+        // What is left was taken from a host that is out, and will get no grant.
+        let left = Vec::from_iter(self.state.lock().visits.keys().copied());
+        left.into_iter().for_each(|visit| self.give_up(visit, true));
     }
 
-    /// How often this host's visits pass a bucket. That is known once their spans are closed.
+    /// How often this host's visits pass a bucket. That is known once their spans have every microbatch.
     pub async fn passes(&self, context: &Context, bucket: Bucket) -> usize {
         let mut passes = 0;
         for layer in layers_adding_to(context.model(), bucket) {
@@ -251,7 +219,12 @@ impl Dealing {
         units.seal(bucket, sealed);
     }
 
-    /// What is in the sums that have left this host.
+    /// On the steward: its book, and how many runs have been replays.
+    pub fn routes_and_replays(&self) -> (Option<Bytes>, usize) {
+        self.steward.as_ref().map_or((None, 0), |steward| (Some(self.book.to_bytes()), steward.replays()))
+    }
+
+    /// What is in the sums that have been taken away.
     pub fn take_units(&self) -> Units {
         std::mem::take(&mut self.state.lock().sealed)
     }
@@ -265,60 +238,39 @@ impl Dealing {
         Size { macs, rows: if batch.is_training { rows } else { 0.0 } }
     }
 
-    /// Moves a visit on to its `next` leg, or frees its room.
-    fn advance(&self, context: &Context, visit: (usize, usize), next: Option<Leg>) {
+    /// Moves a visit on to its `next` leg, or frees its room. Only a last leg that `was_done` in full tells the host's pace.
+    fn advance(&self, context: &Context, (span, run): (usize, u32), next: Option<Leg>, was_done: bool) {
         let state = &mut *self.state.lock();
-        state.on_forwarded.remove(&visit);
-        let [macs, visit_macs] = state.workload.advance(visit, next);
-        if macs > 0.0 {
+        let [macs, visit_macs] = state.workload.advance((span, run as usize), next);
+        if macs > 0.0 && was_done {
             let before_s = std::mem::replace(&mut state.busy_s, busy_s(context));
             self.standing.lock().pace.observe(state.busy_s - before_s, macs, visit_macs);
         }
     }
 
-    /// `None` unless this host is a replica of a span that begins there.
-    fn bid(&self, batch: &Batch, Place { microbatch, layer }: Place) -> Option<Bid> {
-        let span = self.spans.binary_search_by_key(&layer, |span| span.layers.start).ok()?;
-        let room = self.spans[span].replicas[self.spans[span].position?].room;
+    /// `None` unless this host is a replica of the span.
+    fn bid(&self, batch: &Batch, Run { number, microbatch }: Run, span: usize) -> Option<Bid> {
+        let Span { replicas, position, .. } = self.spans.get(span)?;
         let size = (microbatch < batch.layout.microbatches).then(|| self.size(batch, span, microbatch))?;
         let ordinary =
             FLOP_PER_MAC / MachineSpeeds::ORDINARY.thread_flop_per_s / batch.context.pool.threads() as f64;
         let seconds_per_mac = self.standing.lock().pace.seconds_per_mac().unwrap_or(ordinary);
-        Some(self.state.lock().workload.bid((span, microbatch), size, room, seconds_per_mac))
+        // Replays raise the load limit as other runs do.
+        let turn = (span, number.checked_sub(1)? as usize);
+        Some(self.state.lock().workload.bid(turn, size, replicas[(*position)?].room, seconds_per_mac))
     }
 
-    fn take(
-        &self,
-        batch: &Batch,
-        at @ Place { microbatch, layer }: Place,
-        from: usize,
-    ) -> Result<(), TrainError> {
-        let span = batch.context.holders.span_of(layer);
-        self.spans[span].arrivals.unbounded_send(microbatch).map_err(|_| garbled(from))?;
-        {
-            let state = &mut *self.state.lock();
-            state.workload.take((span, microbatch), self.size(batch, span, microbatch));
-            state.taken[span] += 1;
-            state.senders.insert(at, from);
-        }
-        for layer in self.spans[span].layers.clone().filter(|&it| it < batch.context.model().moe_layers()) {
-            let at = Place { microbatch, layer };
-            let steward = (microbatch >= batch.layout.partitions).then(|| self.steward(batch, at));
-            let leader = shares_capacity(batch).then(|| batch.capacity_leader(layer));
-            let mut told = steward.into_iter().chain(leader.filter(|&it| Some(it) != steward));
-            told.try_for_each(|rank| self.request(batch, rank, &Request::Holds(at)))?;
-        }
-        Ok(())
+    fn take(&self, batch: &Batch, run: Run, span: usize, from: usize) -> Result<(), TrainError> {
+        let (visit, state) = (Arc::new(Visit::new(run, span, from)), &mut *self.state.lock());
+        self.arrivals.unbounded_send(visit.clone()).map_err(|_| garbled(from))?;
+        state.workload.take((span, run.number as usize), self.size(batch, span, run.microbatch));
+        state.visits.insert(visit.key(), visit);
+        self.report(Report::Taken { run, span })
     }
 
-    /// The replica through which the partition's progress reaches this microbatch.
-    pub fn steward(&self, batch: &Batch, Place { microbatch, layer }: Place) -> usize {
-        let replicas = &self.spans[batch.context.holders.span_of(layer)].replicas;
-        replicas[(batch.layout.partition_of(microbatch) + layer) % replicas.len()].rank
-    }
-
-    pub fn send_progress(&self, batch: &Batch, to: Place, progress: Bytes) -> Result<(), TrainError> {
-        self.request(batch, self.steward(batch, to), &Request::Progress(to, progress))
+    /// Has the steward keep what the routing of other microbatches needs.
+    pub fn file(&self, at: Place, entry: Entry, bytes: Bytes) -> Result<(), TrainError> {
+        self.report(Report::Filed(at, entry, bytes))
     }
 
     /// Replaces the estimate of a visit's rows in one layer by the `rows` that its experts get.
@@ -331,57 +283,11 @@ impl Dealing {
     fn link_s(&self, rank: usize) -> f64 {
         self.standing.lock().links.get(&rank).map_or(0.0, |link| link.there_and_back_s())
     }
-
-    /// Chooses the replica to which a microbatch goes on. `at` has the first layer of the next span.
-    pub async fn deal_on(&self, batch: &Batch<'_>, at: Place) -> Result<(), TrainError> {
-        let rank = self.deal(batch, at).await?;
-        self.state.lock().receivers.insert(at, rank);
-        self.standing.lock().links.entry(rank).or_default().note_dealt();
-        Ok(())
-    }
-
-    /// The other end of a microbatch's way across the start of a span, for the host that has it `is_above` or below.
-    pub fn partner(&self, at: Place, is_above: bool) -> usize {
-        let state = self.state.lock();
-        if is_above { state.senders[&at] } else { state.receivers[&at] }
-    }
-
-    /// Call it when a microbatch's hidden states have been sent across the start of a span. It times their way.
-    pub async fn note_sent(&self, batch: &Batch<'_>, at: Place) -> Result<(), TrainError> {
-        let (visit, to, sent) = (self.visit_below(batch, at), self.partner(at, false), Instant::now());
-        self.advance(batch.context, visit, Some(Leg::Away));
-        batch.peers.receive(to, Address::Arrived(at)).await?;
-        self.standing.lock().links.entry(to).or_default().note_arrival(sent, Instant::now());
-        Ok(())
-    }
-
-    /// Call it when they have arrived, or their gradient has.
-    pub fn note_received(&self, batch: &Batch, at: Place, direction: Direction) -> Result<(), TrainError> {
-        match direction {
-            Direction::Forward => {
-                return batch.peers.send(self.partner(at, true), Address::Arrived(at), Vec::new());
-            }
-            Direction::Backward => {
-                self.advance(batch.context, self.visit_below(batch, at), Some(Leg::Backward))
-            }
-        }
-        Ok(())
-    }
-
-    fn visit_below(&self, batch: &Batch, at: Place) -> (usize, usize) {
-        (batch.context.holders.span_of(at.layer - 1), at.microbatch)
-    }
 }
 
 /// The load limit of one host, where all together put so many `rows` through experts.
 pub(crate) fn rows_max(Context { placement, .. }: &Context, rows: f64) -> f64 {
     placement.parallelism.stage_load_max * rows / placement.hosts.len() as f64
-}
-
-/// The ranks of the first microbatches, which all hosts know without asking.
-fn opening_ranks(replicas: &[Replica]) -> impl Iterator<Item = usize> {
-    let of_round = |round| replicas.iter().filter(move |it| it.room > round).map(|it| it.rank);
-    (0..OPENING_VISITS).flat_map(of_round)
 }
 
 /// Those that the experts of some `layers` have kept in recent steps.

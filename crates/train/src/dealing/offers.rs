@@ -1,132 +1,154 @@
-//! The messages by which a microbatch finds its next replica.
+//! The messages by which a run finds its next replica.
 //!
-//! The sender asks a few replicas for their bids, and offers the microbatch to the best. That accepts unless it has taken
-//! another since its bid, and bids again otherwise. So no two senders count on the same room.
+//! The sender asks a few replicas for their bids, and offers the run to the best. That accepts unless it has taken another
+//! since its bid, and bids again otherwise. So no two senders count on the same room.
 //!
-//! Invariant: a host listens until its spans are closed, and by then it has answered every request that it will ever get.
+//! Invariant: at most one replica takes a run in a span. If one is lost while it may have, the run is given up.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
+use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::{select_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use trimtab_net::awake::timeout;
+use trimtab_net::collectives::{MeshError, MeshErrorKind};
 
-use super::Dealing;
 use super::bids::Bid;
+use super::ledger::Run;
+use super::requests::Request;
+use super::steward::Report;
+use super::{Dealing, STEWARD};
 use crate::TrainError;
 use crate::batch::Batch;
 use crate::error::garbled;
-use crate::exec::{Address, Peers, Place, encode};
+use crate::exec::{Address, Place, encode};
 
 /// A few choices level the queues nearly as well as all, and their cost does not grow with the replicas.
 const BIDDERS_MAX: usize = 6;
+/// A sender that has a good bid waits so long for each further one. A frozen replica thus holds up only what it has taken.
+const BID_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a sender that has found no room waits before it asks again, at first and at most.
+const ROOM_PAUSES: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(500)];
 
-/// What a host may be sent at any time. Each sender numbers those that it sends to one host.
-#[derive(Serialize, Deserialize)]
-pub(super) enum Request {
-    /// The answer is a bid, or `None` if the receiver has taken the microbatch. `at` has a span's first layer.
-    Offer { at: Place, attempt: usize, terms: Terms },
-    /// The sender has taken the microbatch.
-    Holds(Place),
-    /// For the steward: a partition's progress up to this microbatch.
-    Progress(Place, Bytes),
-    /// For a span's first replica: one more of the pass's last microbatches has gone through it.
-    Last { span: usize },
+/// The answer is a bid, or `None` if the receiver has taken the run.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Offer {
+    run: Run,
+    span: usize,
+    attempt: usize,
+    terms: Terms,
 }
 
-/// When a replica that has room is to take a microbatch.
+/// When a replica is to take a run.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(super) enum Terms {
+enum Terms {
     Never,
-    /// If this is still its [`Bid::taken`].
+    /// If it has room, and this is still its [`Bid::taken`].
     AsBid(u64),
+    IfRoom,
     Always,
 }
 
-/// The one that a host waits for from another. That of the end of a pass never comes.
-struct NextRequest<'a> {
-    peers: &'a Peers,
-    from: usize,
-    number: usize,
-}
-
-impl Drop for NextRequest<'_> {
-    fn drop(&mut self) {
-        self.peers.forget(self.from, Address::Request { number: self.number });
-    }
-}
-
 impl Dealing {
-    /// Finds the replica that takes a microbatch in the span that begins `at` a layer.
-    pub(super) async fn deal(&self, batch: &Batch<'_>, at: Place) -> Result<usize, TrainError> {
-        let replicas = &self.spans[batch.context.holders.span_of(at.layer)].replicas;
+    /// Finds the replica that takes a run in a span. `on_offer` is told of each that might, before it is asked to.
+    pub(super) async fn deal(
+        &self,
+        batch: &Batch<'_>,
+        run: Run,
+        span: usize,
+        on_offer: impl Fn(usize),
+    ) -> Result<usize, TrainError> {
+        let (at, replicas) = (self.place(run, span), &self.spans[span].replicas);
         let first = batch.unit_keys("bidders").fork(at.layer as u64).bits(at.microbatch as u64) as usize;
-        let mut unasked = replicas.iter().map(|it| it.rank).cycle().skip(first % replicas.len());
-        let mut bids = BTreeMap::<usize, Bid>::new();
+        let in_turn = || replicas.iter().map(|it| it.rank).cycle().skip(first % replicas.len());
+        let is_in = |&rank: &usize| !self.peers.communicator().is_excluded(rank);
+        let (mut unasked, mut bids) = (Vec::new(), BTreeMap::<usize, Bid>::new());
+        let mut pause = ROOM_PAUSES[0];
         for attempt in 0.. {
-            let best = bids.iter().min_by_key(|&(&rank, bid)| bid.rank(self.link_s(rank)));
-            let (ranks, terms) = match best.filter(|(_, bid)| bid.has_room) {
-                Some((&rank, bid)) => (vec![rank], Terms::AsBid(bid.taken)),
-                None => {
-                    let terms = if replicas.len() == 1 { Terms::Always } else { Terms::Never };
-                    (unasked.by_ref().take(BIDDERS_MAX.min(replicas.len())).collect(), terms)
+            let offer = |terms| Offer { run, span, attempt, terms };
+            bids.retain(|rank, _| is_in(rank));
+            let link_s = |rank| if span == 0 { 0.0 } else { self.link_s(rank) };
+            let best = bids.iter().min_by_key(|&(&rank, bid)| bid.rank(link_s(rank)));
+            let (rank, terms) = match best.map(|(&rank, &bid)| (rank, bid)) {
+                Some((rank, bid)) if bid.has_room => (rank, Terms::AsBid(bid.taken)),
+                Some((rank, _)) if unasked.is_empty() => {
+                    if !self.may_overdraw(run, at, attempt).await? {
+                        sleep(pause).await;
+                        (pause, bids) = (ROOM_PAUSES[1].min(2 * pause), BTreeMap::new());
+                        continue;
+                    }
+                    (rank, Terms::Always)
+                }
+                _ if replicas.len() == 1 => (replicas[0].rank, Terms::IfRoom),
+                _ => {
+                    if unasked.is_empty() {
+                        unasked.extend(in_turn().take(replicas.len()).filter(is_in));
+                    }
+                    if unasked.is_empty() {
+                        return Err(MeshError { peer: replicas[0].rank, kind: MeshErrorKind::Closed }.into());
+                    }
+                    let ranks = Vec::from_iter(unasked.drain(..BIDDERS_MAX.min(unasked.len())));
+                    self.collect_bids(&ranks, offer(Terms::Never), &mut bids).await?;
+                    continue;
                 }
             };
-            let offer = Request::Offer { at, attempt, terms };
-            ranks.iter().try_for_each(|&rank| self.request(batch, rank, &offer))?;
-            let answers =
-                ranks.iter().map(|&rank| batch.peers.receive_value(rank, Address::Bid { at, attempt }));
-            for (&rank, answer) in ranks.iter().zip(try_join_all(answers).await?) {
-                match answer {
-                    Some(bid) => _ = bids.insert(rank, bid),
-                    None if terms == Terms::Never => return Err(garbled(rank)),
-                    None => return Ok(rank),
-                }
+            on_offer(rank);
+            match self.ask(rank, offer(terms)).await? {
+                Some(bid) => _ = bids.insert(rank, bid),
+                None => return Ok(rank),
             }
         }
-        unreachable!("some replica always has room")
+        unreachable!("the attempts have no end")
     }
 
-    pub(super) fn request(&self, batch: &Batch, to: usize, request: &Request) -> Result<(), TrainError> {
-        let mut sent = self.requests_sent.lock();
-        let number = sent.entry(to).or_default();
-        *number += 1;
-        batch.peers.send(to, Address::Request { number: *number - 1 }, vec![encode(request)])
+    async fn ask(
+        &self,
+        rank: usize,
+        offer @ Offer { run, span, attempt, .. }: Offer,
+    ) -> Result<Option<Bid>, TrainError> {
+        self.request(rank, &Request::Offer(offer))?;
+        self.peers
+            .of_run(run.number)
+            .receive_value(rank, Address::Bid { at: self.place(run, span), attempt })
+            .await
     }
 
-    /// Serves the replicas of this host's spans and of their neighbours, until it is dropped.
-    pub async fn listen(&self, batch: &Batch<'_>) -> Result<Infallible, TrainError> {
-        let is_near = |span: usize| self.own_spans().any(|own| own.abs_diff(span) <= 1);
-        let near = self.spans.iter().enumerate().filter(|&(span, _)| is_near(span));
-        let mut ranks = Vec::from_iter(near.flat_map(|(_, span)| &span.replicas).map(|it| it.rank));
-        ranks.push(batch.context.rank);
-        ranks.sort_unstable();
-        ranks.dedup();
-        select_all(ranks.into_iter().map(|from| Box::pin(self.listen_to(batch, from)))).await.0
-    }
-
-    async fn listen_to(&self, batch: &Batch<'_>, from: usize) -> Result<Infallible, TrainError> {
-        let (peers, mut next) = (&batch.peers, NextRequest { peers: &batch.peers, from, number: 0 });
+    async fn collect_bids(
+        &self,
+        ranks: &[usize],
+        offer: Offer,
+        bids: &mut BTreeMap<usize, Bid>,
+    ) -> Result<(), TrainError> {
+        let ask = |&rank: &usize| self.ask(rank, offer).map(move |answer| (rank, answer));
+        let mut answers = FuturesUnordered::from_iter(ranks.iter().map(ask));
         loop {
-            match peers.receive_value(from, Address::Request { number: next.number }).await? {
-                Request::Offer { at, attempt, terms } => {
-                    let bid = self.bid(batch, at).ok_or_else(|| garbled(from))?;
-                    let takes = bid.has_room && [Terms::Always, Terms::AsBid(bid.taken)].contains(&terms);
-                    if takes {
-                        self.take(batch, at, from)?;
-                    }
-                    peers.send(from, Address::Bid { at, attempt }, vec![encode(&(!takes).then_some(bid))])?;
-                }
-                Request::Holds(at) => self.directory.note_holder(peers, at, from)?,
-                Request::Progress(at, progress) => {
-                    self.directory.forward(peers, at, Address::Progress(at), progress)?
-                }
-                Request::Last { span } => {
-                    self.spans.get(span).ok_or_else(|| garbled(from))?.last_ones.add_permits(1)
-                }
+            let next = match bids.values().any(|bid| bid.has_room) {
+                true => timeout(BID_PATIENCE, answers.next()).await.ok().flatten(),
+                false => answers.next().await,
+            };
+            let Some((rank, answer)) = next else { return Ok(()) };
+            if let Some(answer) = self.peers.unless_out(answer)? {
+                bids.insert(rank, answer.ok_or_else(|| garbled(rank))?);
             }
-            next.number += 1;
         }
+    }
+
+    async fn may_overdraw(&self, run: Run, at: Place, attempt: usize) -> Result<bool, TrainError> {
+        self.report(Report::NoRoom { run, at, attempt })?;
+        self.peers.of_run(run.number).receive_value(STEWARD, Address::Overdraft { at, attempt }).await
+    }
+
+    pub(super) fn answer(&self, batch: &Batch, from: usize, offer: Offer) -> Result<(), TrainError> {
+        let Offer { run, span, attempt, terms } = offer;
+        let bid = self.bid(batch, run, span).ok_or_else(|| garbled(from))?;
+        let takes = terms == Terms::Always
+            || bid.has_room && [Terms::IfRoom, Terms::AsBid(bid.taken)].contains(&terms);
+        if takes {
+            self.take(batch, run, span, from)?;
+        }
+        let address = Address::Bid { at: self.place(run, span), attempt };
+        self.peers.of_run(run.number).send(from, address, vec![encode(&(!takes).then_some(bid))])
     }
 }

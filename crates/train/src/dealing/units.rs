@@ -2,10 +2,11 @@
 //!
 //! Invariant: a list is sealed before its sums are taken away, so whatever is added to them later is in no list.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use trimtab_job::placement::Bucket;
+use trimtab_job::placement::{Bucket, Holders};
 use trimtab_model::ModelDescription;
 
 /// By a bucket's index and a layer that adds to it, the microbatches that have done so.
@@ -21,7 +22,18 @@ impl Units {
     pub(super) fn seal(&mut self, bucket: Bucket, sealed: &mut Self) {
         let mut lists = self.0.split_off(&(bucket.index(), 0));
         self.0.append(&mut lists.split_off(&(bucket.index() + 1, 0)));
-        sealed.0.append(&mut lists);
+        lists.into_iter().for_each(|(key, list)| sealed.0.entry(key).or_default().extend(list));
+    }
+
+    /// The microbatches that have added to the dense weights of a layer.
+    pub(super) fn of(&self, layer: usize) -> BTreeSet<u32> {
+        self.0.get(&(Bucket::Stage(layer).index(), layer)).into_iter().flatten().copied().collect()
+    }
+
+    /// Whether a pass can add what these lists lack. A visit adds to all layers of its span, or to none.
+    pub fn suit_the_spans(&self, holders: &Holders) -> bool {
+        let is_alike = |layers: &Range<usize>| layers.clone().all(|it| self.of(it) == self.of(layers.start));
+        holders.spans.iter().all(|span| is_alike(&span.layers))
     }
 
     /// Fails unless the lists of `all` hosts have each of so many `microbatches` exactly once, for every bucket and layer.

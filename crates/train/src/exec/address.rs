@@ -115,9 +115,12 @@ pub(crate) enum Address {
         at: Place,
         attempt: usize,
     },
-    /// Every microbatch has been dealt to one of the span's replicas.
-    Closed {
-        span: usize,
+    /// The steward's answer to a replica that has taken a microbatch.
+    Grant(Place),
+    /// Its answer to a sender that has found no room.
+    Overdraft {
+        at: Place,
+        attempt: usize,
     },
     SampleSettled {
         span: usize,
@@ -135,7 +138,7 @@ pub(crate) enum Address {
 }
 
 impl Address {
-    pub(super) fn tag(self, pass: u64) -> Tag {
+    pub(super) fn tag(self, sequence: u64) -> Tag {
         let on_tree = |edge: TreeEdge| [edge.bucket, edge.level, edge.batch];
         let within = |at: Place, index| [at.microbatch, at.layer, index];
         let (kind, indices) = match self {
@@ -161,7 +164,8 @@ impl Address {
             Self::Arrived(at) => (45, within(at, 0)),
             Self::Request { number } => (46, [number, 0, 0]),
             Self::Bid { at, attempt } => (47, within(at, attempt)),
-            Self::Closed { span } => (48, [span, 0, 0]),
+            Self::Grant(at) => (48, within(at, 0)),
+            Self::Overdraft { at, attempt } => (61, within(at, attempt)),
             Self::Credit { layer, number } => (60, [layer, number, 0]),
             Self::CarriedSums { part, bucket } => (19, [part, bucket, 0]),
             Self::CarriedLedger { part } => (40, [part, 0, 0]),
@@ -171,6 +175,6 @@ impl Address {
             Self::Update { hop, number } => (43, [hop, number, 0]),
             Self::UpdateResult { hop, number } => (44, [hop, number, 0]),
         };
-        Tag { sequence: pass, kind, indices: indices.map(|index| index as u32) }
+        Tag { sequence, kind, indices: indices.map(|index| index as u32) }
     }
 }

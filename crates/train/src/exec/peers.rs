@@ -1,7 +1,9 @@
 //! The messages of one pass over a batch.
 //!
-//! Invariant: a message is named by its pass and its [`Address`], and between two hosts no name is used twice.
-//! So a host may wait for any message at any time, whatever else has arrived. Messages to itself take the same form.
+//! Invariants:
+//! - A message is named by its pass, its run and its [`Address`], and between two hosts no name is used twice.
+//!   So a host may wait for any message at any time, whatever else has arrived. Messages to itself take the same form.
+//! - Where links fail singly, what is sent over a broken one vanishes, and a wait fails only once its peer is out.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -11,13 +13,16 @@ use trimtab_net::collectives::{Communicator, Tag};
 
 use super::{Address, TIMELINE_TARGET};
 use crate::TrainError;
+use crate::dealing::STEWARD;
 use crate::error::garbled;
 
 #[derive(Clone)]
 pub(crate) struct Peers {
     communicator: Communicator,
     /// Counts this generation's passes: steps, steps that are redone, and evaluations.
-    pass: u64,
+    pass: u32,
+    /// Tells apart the times that a microbatch is dealt through the layers. It is 0 for what concerns the whole pass.
+    run: u32,
     #[cfg(test)]
     pub tamper: Option<Tamper>,
 }
@@ -31,6 +36,7 @@ impl Peers {
         Self {
             communicator,
             pass: 0,
+            run: 0,
             #[cfg(test)]
             tamper: None,
         }
@@ -44,7 +50,29 @@ impl Peers {
 
     /// The number of the pass under way, from 1.
     pub fn pass(&self) -> u64 {
-        self.pass
+        self.pass.into()
+    }
+
+    /// The same peers, for the messages of one run of a microbatch.
+    pub fn of_run(&self, run: u32) -> Self {
+        Self { run, ..self.clone() }
+    }
+
+    fn tag(&self, address: Address) -> Tag {
+        address.tag(u64::from(self.run) << u32::BITS | self.pass())
+    }
+
+    /// Drops the messages of earlier passes that came too late to be needed.
+    pub fn discard_earlier(&self) {
+        self.communicator.discard_earlier(|sequence| (sequence as u32) < self.pass);
+    }
+
+    /// `None` in place of the error that a host is out.
+    pub fn unless_out<T>(&self, outcome: Result<T, TrainError>) -> Result<Option<T>, TrainError> {
+        match outcome {
+            Err(TrainError::Mesh(error)) if self.communicator.is_excluded(error.peer) => Ok(None),
+            outcome => outcome.map(Some),
+        }
     }
 
     pub fn rank(&self) -> usize {
@@ -62,25 +90,28 @@ impl Peers {
             tamper(to, address, &mut parts);
             parts
         });
-        let tag = address.tag(self.pass);
+        let tag = self.tag(address);
         if to != self.rank() {
             tracing::trace!(target: TIMELINE_TARGET, name = <&str>::from(address), sent = flow_id(self.rank(), to, tag), bytes = parts.iter().map(Bytes::len).sum::<usize>());
         }
-        Ok(self.communicator.send_with(address.priority(), to, tag, parts)?)
+        match self.communicator.send_with(address.priority(), to, tag, parts) {
+            Err(_) if self.communicator.is_broken(to) => Ok(()),
+            outcome => Ok(outcome?),
+        }
     }
 
     pub async fn receive(&self, from: usize, address: Address) -> Result<Vec<Bytes>, TrainError> {
-        let tag = address.tag(self.pass);
-        let parts = self.communicator.receive(from, tag).await?;
+        let tag = self.tag(address);
+        let outcome = self.communicator.receive(from, tag).await;
+        // No pass outlives its steward.
+        if outcome.is_err() && from != STEWARD && self.communicator.is_broken(from) {
+            self.communicator.exclusion(from).await;
+        }
+        let parts = outcome?;
         if from != self.rank() {
             tracing::trace!(target: TIMELINE_TARGET, name = <&str>::from(address), received = flow_id(from, self.rank(), tag));
         }
         Ok(parts)
-    }
-
-    /// See [`Communicator::forget`].
-    pub fn forget(&self, from: usize, address: Address) {
-        self.communicator.forget(from, address.tag(self.pass));
     }
 
     /// Receives a message of one part that [`encode`] made.

@@ -32,7 +32,8 @@ impl Address {
             | Self::Arrived(_)
             | Self::Request { .. }
             | Self::Bid { .. }
-            | Self::Closed { .. }
+            | Self::Grant(_)
+            | Self::Overdraft { .. }
             | Self::Credit { .. }
             | Self::UpdateResult { .. }
             | Self::SampleSettled { .. } => return Priority::Control,

@@ -20,6 +20,7 @@ mod open;
 mod pace;
 mod part;
 mod share;
+mod survival;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub(crate) use offers::Offers;
 pub(crate) use open::Lot;
 pub use open::OpenLot;
 pub(crate) use share::{Share, Shares};
+pub(crate) use survival::Survival;
 
 use self::pace::Effort;
 use self::part::{Author, Label, Part};

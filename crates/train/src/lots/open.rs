@@ -20,6 +20,7 @@ use trimtab_net::collectives::MeshError;
 
 use super::gates::Gates;
 use super::part::{Ledger, Loads, LotId, add_loads};
+use super::survival::Outages;
 use super::{Keeper, Label, Part, PassKey};
 use crate::TrainError;
 use crate::accounting::Accounts;
@@ -31,11 +32,12 @@ use crate::routing::{Speculation, Told, waits_for};
 
 /// A host's hold on the lot that its trainer is computing.
 #[derive(Clone, Default)]
-pub struct OpenLot(Arc<Signals>);
+pub struct OpenLot(pub(super) Arc<Signals>);
 
 #[derive(Default)]
-struct Signals {
-    is_open: watch::Sender<bool>,
+pub(super) struct Signals {
+    pub outages: Outages,
+    pub is_open: watch::Sender<bool>,
     cut_off: SetOnce<MeshError>,
     called_in: SetOnce<()>,
     /// When the first of the group's hosts that have a notice must go.
@@ -53,9 +55,15 @@ impl OpenLot {
         drop(self.0.is_open.subscribe().wait_for(|is_open| !is_open).await);
     }
 
-    /// Completes with the error that the step will end with, once it has wound up its lot.
+    /// Completes with the error that the step will end with, once it has wound up its lot. With whole layers it completes
+    /// while there are [broken links](Self::broken_links), with the error of one.
     pub async fn cut_off(&self) -> MeshError {
-        *self.0.cut_off.wait().await
+        let mut broken = self.0.outages.broken.subscribe();
+        tokio::select! {
+            biased;
+            &error = self.0.cut_off.wait() => error,
+            Ok(errors) = broken.wait_for(|errors| !errors.is_empty()) => errors[0],
+        }
     }
 
     /// Has a group that is cut off begin no further microbatches.
@@ -153,6 +161,16 @@ impl<'a> Lot<'a> {
             work: Mutex::new(Work { accounts: empty.clone(), adopted: empty.clone(), ..Work::default() }),
             empty,
         }
+    }
+
+    /// Keeps the accounts of one visit apart, since that may be given up or add nothing.
+    pub fn for_one_visit(&self, context: &'a Context) -> Self {
+        Self::new(context, None, Speculation::default(), 0, self.empty.clone())
+    }
+
+    /// Takes in those accounts.
+    pub fn count_visit(&self, visit: &Self) {
+        visit.work.lock().in_flight.values().for_each(|accounts| self.work.lock().accounts.merge(accounts));
     }
 
     /// Whether the group goes on when it is cut off, and keeps all that it has finished.

@@ -7,7 +7,8 @@ use trimtab_job::BatchLayout;
 use crate::TrainError;
 use crate::batch::Batch;
 use crate::context::Context;
-use crate::exec::{Address, Place, encode};
+use crate::dealing::{Entry, STEWARD};
+use crate::exec::{Address, Place, decode, encode};
 
 /// Counts the demand in the layers whose capacity leader this host is.
 pub(crate) async fn lead_capacity(batch: &Batch<'_>) -> Result<(), TrainError> {
@@ -54,15 +55,9 @@ async fn share_capacity(batch: &Batch<'_>, layer: usize) -> Result<(), TrainErro
                     tell_room(batch, Place { microbatch: next, layer }, &room_e)?;
                 }
             }
-            let leader = match &batch.dealing {
-                Some(dealing) => dealing.directory.holder(at).await,
-                None => batch.routing_leader(microbatch, layer),
-            };
-            let mut demand_e: Vec<u64> =
-                batch.peers.receive_value(leader, Address::Demand { at, is_rerouted: false }).await?;
+            let mut demand_e = demand(batch, at, false).await?;
             if needs_rerouting(batch, &demand_e, &room_e) {
-                demand_e =
-                    batch.peers.receive_value(leader, Address::Demand { at, is_rerouted: true }).await?;
+                demand_e = demand(batch, at, true).await?;
             }
             room_e.iter_mut().zip(demand_e).for_each(|(room, demand)| *room = room.saturating_sub(demand));
             uncounted_tokens -= tokens(microbatch);
@@ -73,11 +68,23 @@ async fn share_capacity(batch: &Batch<'_>, layer: usize) -> Result<(), TrainErro
     Ok(())
 }
 
+async fn demand(batch: &Batch<'_>, at: Place, is_rerouted: bool) -> Result<Vec<u64>, TrainError> {
+    match batch.dealing {
+        Some(dealing) => decode(STEWARD, &dealing.book.read(at, Entry::Demand { is_rerouted }).await),
+        None => {
+            let leader = batch.routing_leader(at.microbatch, at.layer);
+            batch.peers.receive_value(leader, Address::Demand { at, is_rerouted }).await
+        }
+    }
+}
+
 fn tell_room(batch: &Batch, at: Place, room_e: &[u64]) -> Result<(), TrainError> {
-    let (address, room) = (Address::Room(at), encode(&room_e));
-    match &batch.dealing {
-        Some(dealing) => dealing.directory.forward(&batch.peers, at, address, room),
-        None => batch.peers.send(batch.routing_leader(at.microbatch, at.layer), address, vec![room]),
+    let room = encode(&room_e);
+    match batch.dealing {
+        Some(dealing) => dealing.book.write(&batch.peers, at, Entry::Room, room),
+        None => {
+            batch.peers.send(batch.routing_leader(at.microbatch, at.layer), Address::Room(at), vec![room])
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 
 use crate::TrainError;
 use crate::batch::Batch;
+use crate::dealing::Entry;
 use crate::exec::{Address, Place};
 
 /// The messages, as they were encoded.
@@ -29,8 +30,15 @@ impl Told {
     }
 
     fn send_demand(&self, batch: &Batch, at: Place, index: usize) -> Result<(), TrainError> {
-        let address = Address::Demand { at, is_rerouted: index > 0 };
-        batch.peers.send(batch.capacity_leader(at.layer), address, vec![self.demands[index].clone()])
+        let (is_rerouted, demand) = (index > 0, self.demands[index].clone());
+        match batch.dealing {
+            Some(dealing) => dealing.file(at, Entry::Demand { is_rerouted }, demand),
+            None => batch.peers.send(
+                batch.capacity_leader(at.layer),
+                Address::Demand { at, is_rerouted },
+                vec![demand],
+            ),
+        }
     }
 
     pub(super) fn send_progress(&self, batch: &Batch, at: Place) -> Result<(), TrainError> {
@@ -38,7 +46,7 @@ impl Told {
         let progress =
             self.progress.clone().filter(|_| !batch.carried.done.microbatches.contains(&next.microbatch));
         match (progress, &batch.dealing) {
-            (Some(progress), Some(dealing)) => dealing.send_progress(batch, next, progress),
+            (Some(progress), Some(dealing)) => dealing.file(next, Entry::Progress, progress),
             (Some(progress), None) => batch.peers.send(
                 batch.routing_leader(next.microbatch, at.layer),
                 Address::Progress(next),

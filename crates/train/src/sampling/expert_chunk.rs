@@ -77,7 +77,7 @@ impl ExpertChunk<'_> {
                 self.call().backward(inputs_rd, d_rows_rd, gates_r, std::slice::from_mut(gradient))
             });
         }
-        let sums = [&*self.expert.sums];
+        let sums = Vec::from_iter(backlog.is_none_or(|it| it.adds).then_some(&*self.expert.sums));
         let gradient = &mut Vec::from_iter(self.units.keys.iter().map(|&key| UnitGradient::new(&sums, key)));
         let Some(unit) = sampled else {
             return self.call().backward(inputs_rd, d_rows_rd, gates_r, gradient);
@@ -97,7 +97,7 @@ impl ExpertChunk<'_> {
             encode(&Recording { keys: self.units.keys.clone(), rows: self.units.rows, inputs, backward });
         let results = Results::new(crc32fast::hash(&input), self.sampling.rank, result);
         let expert = Some(self.expert.clone());
-        self.sampling.submit(Sample { unit, input, earlier_input_bytes: 0, expert, results });
+        self.sampling.submit(Sample { unit, input, earlier_input_bytes: 0, expert, results }, None);
     }
 }
 

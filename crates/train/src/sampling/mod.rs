@@ -9,6 +9,7 @@ pub(crate) mod token_chunk;
 mod verdict;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -79,11 +80,11 @@ pub(crate) struct Sample {
 /// What the compute threads hand to the cross-check.
 pub(crate) enum Taken {
     /// The next piece of the input of a token chunk that is still being computed.
-    Piece {
-        first_token: u32,
-        input: Bytes,
-    },
-    Sample(Sample),
+    Piece { recording: u64, input: Bytes },
+    /// With the number of its recording, if it is of a token chunk.
+    Sample(Sample, Option<u64>),
+    /// That token chunk has been given up.
+    Withdrawn { recording: u64 },
     /// The pass has no more samples.
     End,
 }
@@ -94,6 +95,8 @@ pub(crate) struct Sampling {
     sampler: Option<Sampler>,
     pub tamper: Tamper,
     rank: usize,
+    /// The token chunks that have been recorded.
+    recordings: AtomicU64,
     taken: mpsc::UnboundedSender<Taken>,
     pub unsettled_bytes: watch::Sender<usize>,
     unsettled_bytes_max: usize,
@@ -117,6 +120,7 @@ impl Sampling {
             tamper: if sampler.is_some() { checks.tamper } else { NO_TAMPERING },
             sampler,
             rank: *rank,
+            recordings: AtomicU64::new(0),
             taken,
             unsettled_bytes: watch::Sender::new(0),
             unsettled_bytes_max: unsettled_bytes_max(context.model()),
@@ -145,7 +149,7 @@ impl Sampling {
     pub fn submit_calculation(&self, layer: usize, calculation: &Calculation, result: u32) {
         let (unit, input) = (Unit::Calculation { layer, kind: calculation.kind() }, encode(calculation));
         let results = Results::new(crc32fast::hash(&input), self.rank, result);
-        self.submit(Sample { unit, input, earlier_input_bytes: 0, expert: None, results });
+        self.submit(Sample { unit, input, earlier_input_bytes: 0, expert: None, results }, None);
     }
 
     /// What a sample counts toward the limit. One large sample alone must not stop all microbatches while one thread checks it.
@@ -163,13 +167,9 @@ impl Sampling {
         self.sampler.as_ref().is_some_and(Sampler::picks_all)
     }
 
-    fn submit_piece(&self, first_token: u32, input: Bytes) {
-        self.hand_over(Taken::Piece { first_token, input });
-    }
-
-    fn submit(&self, sample: Sample) {
+    fn submit(&self, sample: Sample, recording: Option<u64>) {
         self.unsettled_bytes.send_modify(|bytes| *bytes += self.bytes_of(&sample));
-        self.hand_over(Taken::Sample(sample));
+        self.hand_over(Taken::Sample(sample, recording));
     }
 
     fn hand_over(&self, taken: Taken) {

@@ -7,6 +7,7 @@
 //! of the same values: the experts' inputs and their rounding, scores, gates, the loss, and every gradient.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,7 +17,7 @@ use trimtab_model::{
 };
 use trimtab_numerics::wire::RowFormat;
 
-use super::{ResultChecksum, Results, Sample, Sampling, Unit, from_bytes, to_bytes};
+use super::{ResultChecksum, Results, Sample, Sampling, Taken, Unit, from_bytes, to_bytes};
 use crate::batch::Direction;
 use crate::exec::encode;
 
@@ -68,6 +69,7 @@ enum Call {
 
 struct Recording {
     sampling: Arc<Sampling>,
+    number: u64,
     first_token: u32,
     unsent: Vec<u8>,
     sent_bytes: usize,
@@ -86,7 +88,8 @@ impl Recording {
     fn send_so_far(&mut self) {
         if !self.sampling.picks_all() {
             self.sent_bytes += self.unsent.len();
-            self.sampling.submit_piece(self.first_token, std::mem::take(&mut self.unsent).into());
+            let input = std::mem::take(&mut self.unsent).into();
+            self.sampling.hand_over(Taken::Piece { recording: self.number, input });
         }
     }
 }
@@ -111,7 +114,8 @@ impl CheckedPass {
     ) -> Self {
         let recording = sampling.picks_token_chunk().then(|| {
             let (sampling, (unsent, sent_bytes, checksum)) = (sampling.clone(), Default::default());
-            let mut recording = Recording { sampling, first_token, unsent, sent_bytes, checksum };
+            let number = sampling.recordings.fetch_add(1, Relaxed);
+            let mut recording = Recording { sampling, number, first_token, unsent, sent_bytes, checksum };
             let PassOptions { unit, step, recompute, target_share, .. } = options;
             recording.append(&Beginning { examples: examples.clone(), unit, step, recompute, target_share });
             recording
@@ -141,14 +145,15 @@ impl CheckedPass {
     /// Call it after the whole backward pass.
     pub fn submit_if_sampled(&mut self) {
         if let Some((recording, result)) = self.recording.take().zip(self.checksum.take()) {
-            let Recording { sampling, first_token, unsent, sent_bytes, checksum } = recording;
-            sampling.submit(Sample {
+            let Recording { sampling, number, first_token, unsent, sent_bytes, checksum } = recording;
+            let sample = Sample {
                 unit: Unit::TokenChunk { first_token },
                 input: unsent.into(),
                 earlier_input_bytes: sent_bytes,
                 expert: None,
                 results: Results::new(checksum.finalize(), sampling.rank, result.finish()),
-            });
+            };
+            sampling.submit(sample, Some(number));
         }
     }
 
@@ -187,6 +192,14 @@ impl CheckedPass {
             checksum.add_values(self.pass.d_moe_output());
         }
         Ok(output)
+    }
+}
+
+impl Drop for CheckedPass {
+    fn drop(&mut self) {
+        if let Some(Recording { sampling, number, .. }) = &self.recording {
+            sampling.hand_over(Taken::Withdrawn { recording: *number });
+        }
     }
 }
 
@@ -340,7 +353,7 @@ impl Replay {
 
     /// The checksum of the pass, or `None` if the recording is damaged.
     pub fn finish(self) -> Option<u32> {
-        self.pass.filter(|_| !self.is_damaged)?.checksum.map(ResultChecksum::finish)
+        self.pass.filter(|_| !self.is_damaged)?.checksum.take().map(ResultChecksum::finish)
     }
 
     /// Returns the rest of `piece`, or `None` if it cannot be read.

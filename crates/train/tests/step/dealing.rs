@@ -62,9 +62,8 @@ async fn a_step_that_guesses_that_nothing_is_dropped_has_the_same_digest() {
     let (mut cluster, demands) = (start(&fixture, 6, 0).await, Arc::new(Mutex::new(0)));
     for trainer in &mut cluster.trainers {
         let demands = demands.clone();
-        let count = move |_, address, _: &mut _| {
-            *demands.lock() += usize::from(matches!(address, Address::Demand { .. }))
-        };
+        let count =
+            move |_, address, _: &mut _| *demands.lock() += usize::from(matches!(address, Address::Room(_)));
         trainer.peers.tamper = Some(Arc::new(count));
     }
     let mut digests = Vec::new();

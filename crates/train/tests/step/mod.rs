@@ -18,6 +18,7 @@ mod lull;
 mod overlap;
 mod pipelines;
 mod range;
+mod replay;
 mod rerouting;
 mod rounding;
 mod same_result;

@@ -124,9 +124,12 @@ impl Link {
         receiver.await.map_err(|_| MeshErrorKind::Closed)
     }
 
-    /// Forgets that a message was asked for.
-    pub fn forget(&self, envelope: Envelope) {
-        self.state.lock().receivers.remove(&envelope);
+    /// Drops the messages that nobody has asked for and the waits that were cancelled, as far as they `are_stale`.
+    pub fn discard(&self, are_stale: impl Fn(Envelope) -> bool) {
+        let State { inbox, inbox_bytes, receivers, .. } = &mut *self.state.lock();
+        let stale = inbox.extract_if(.., |&envelope, _| are_stale(envelope));
+        *inbox_bytes -= stale.map(|(_, parts)| total_bytes(&parts)).sum::<u64>();
+        receivers.retain(|&envelope, receiver| !(receiver.is_closed() && are_stale(envelope)));
     }
 
     /// Takes in a message from the peer.

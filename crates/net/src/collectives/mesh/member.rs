@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, SetOnce, watch};
 
 use super::uplink::Uplink;
 use super::{Link, MeshError, MeshErrorKind, MeshOptions};
@@ -19,8 +19,17 @@ pub(crate) struct Member {
     state: Mutex<State>,
     /// The first thing that went wrong. It is set while `state` is locked.
     pub failure: SetOnce<MeshError>,
-    /// Wakes the supervisor when a link is added or the mesh fails.
+    /// The links that have failed singly, by peer. They are added while `state` is locked.
+    pub broken: watch::Sender<BTreeMap<usize, Breach>>,
+    /// Wakes the supervisor when a link is added or broken, or the mesh fails.
     pub(super) changed: Notify,
+}
+
+/// Why a link has ended while the mesh goes on.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Breach {
+    Failed(MeshErrorKind),
+    Excluded,
 }
 
 #[derive(Default)]
@@ -30,6 +39,14 @@ struct State {
     claimed_channels: BTreeSet<u8>,
     /// The ranks whose links outlast a failure that began elsewhere. It has this member's, or is empty.
     circle: BTreeSet<usize>,
+    is_tolerant: bool,
+}
+
+impl Breach {
+    pub fn error(self, peer: usize) -> MeshError {
+        let kind = if let Self::Failed(kind) = self { kind } else { MeshErrorKind::Closed };
+        MeshError { peer, kind }
+    }
 }
 
 impl Member {
@@ -42,6 +59,7 @@ impl Member {
             uplink: Uplink::default(),
             state: Mutex::default(),
             failure: SetOnce::new(),
+            broken: watch::Sender::default(),
             changed: Notify::new(),
         }
     }
@@ -71,13 +89,41 @@ impl Member {
         peers.into_iter().map_while(|peer| self.link(peer).ok()).for_each(|link| link.keep_warm());
     }
 
-    /// Fails the mesh, and returns its first failure, which may be an earlier one.
+    /// Fails the mesh, and returns its first failure, which may be an earlier one. A tolerant member loses only the link.
     pub fn fail(&self, error: MeshError) -> MeshError {
         let state = &mut *self.state.lock();
+        let is_outage = !matches!(error.kind, MeshErrorKind::Protocol | MeshErrorKind::Overrun);
+        if state.is_tolerant && is_outage && error.peer != self.rank && !self.failure.initialized() {
+            return self.break_link(state, error.peer, Breach::Failed(error.kind));
+        }
         if error.peer == self.rank || !self.failure.initialized() && state.circle.contains(&error.peer) {
             state.circle.clear();
         }
         self.end_links(state, error)
+    }
+
+    pub fn exclude(&self, peer: usize) {
+        assert!(peer < self.size && peer != self.rank, "rank {} cannot exclude {peer}", self.rank);
+        self.break_link(&mut self.state.lock(), peer, Breach::Excluded);
+    }
+
+    /// Returns the link's error. It keeps its first breach, unless its peer is excluded.
+    fn break_link(&self, state: &mut State, peer: usize, breach: Breach) -> MeshError {
+        state.links.entry(peer).or_insert_with(|| Arc::new(Link::new(peer, 0))).end();
+        let known = self.broken.borrow().get(&peer).copied();
+        let breach = known.filter(|_| breach != Breach::Excluded).unwrap_or(breach);
+        if known != Some(breach) {
+            self.broken.send_modify(|broken| _ = broken.insert(peer, breach));
+            self.changed.notify_one();
+        }
+        breach.error(peer)
+    }
+
+    /// A member that stops being tolerant fails if any link is broken.
+    pub fn set_tolerant(&self, is_tolerant: bool) {
+        self.state.lock().is_tolerant = is_tolerant;
+        let first = self.broken.borrow().first_key_value().map(|(&peer, breach)| breach.error(peer));
+        first.into_iter().filter(|_| !is_tolerant).for_each(|error| _ = self.fail(error));
     }
 
     /// Fails the mesh as the loss of a member outside the circle would.
@@ -116,7 +162,7 @@ impl Member {
         let _ = tokio::time::timeout(self.options.heartbeat_timeout, all_ended).await;
     }
 
-    pub(super) fn links(&self) -> Vec<Arc<Link>> {
+    pub fn links(&self) -> Vec<Arc<Link>> {
         self.state.lock().links.values().cloned().collect()
     }
 

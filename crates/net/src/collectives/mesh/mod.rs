@@ -6,6 +6,7 @@
 //! - A mesh fails once and for good. Every call then returns the first error, and every link closes, which in turn
 //!   fails the members that wait for this one.
 //! - A member may name a *circle* of peers. If the failure begins outside it, the links to those stay open.
+//! - While a member is *tolerant*, a link that closes or goes silent is *broken* by itself, for good, and the others go on.
 //! - A peer that closes its link is an error only when something more is needed from it.
 
 mod acquaintances;
@@ -31,7 +32,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub use link::Tag;
 pub(crate) use link::{Envelope, Link};
 pub use listener::{MeshListener, Registration};
-pub(crate) use member::Member;
+pub(crate) use member::{Breach, Member};
 pub use outbox::Priority;
 
 use crate::{Endpoint, InMemory, Secret};

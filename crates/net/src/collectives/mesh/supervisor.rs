@@ -41,7 +41,7 @@ pub(super) fn run(member: Arc<Member>, caller: Caller, mut calls: Registration) 
             }
             tokio::select! {
                 biased;
-                () = member.changed.notified() => supervisor.start_new_links(),
+                () = member.changed.notified() => supervisor.follow_changes(),
                 (peer, connection) = calls.next() => supervisor.answer(peer, connection),
                 _ = ticks.tick() => supervisor.watch(),
             }
@@ -50,6 +50,12 @@ pub(super) fn run(member: Arc<Member>, caller: Caller, mut calls: Registration) 
 }
 
 impl Supervisor {
+    fn follow_changes(&mut self) {
+        self.start_new_links();
+        let broken = Vec::from_iter(self.member.broken.borrow().keys().copied());
+        broken.iter().for_each(|peer| drop(self.links.remove(peer)));
+    }
+
     fn start_new_links(&mut self) {
         for link in self.member.take_unstarted() {
             let (sender, incoming) = oneshot::channel();

@@ -1,0 +1,128 @@
+//! The steward of a pass, which begins the microbatches, keeps the [`Ledger`] and the book, and says when all is done.
+//!
+//! Invariant: it tells a host that the pass is complete only if it counts that host's sums.
+
+use std::collections::BTreeSet;
+
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use trimtab_net::collectives::{MeshError, MeshErrorKind};
+
+use super::ledger::{Ledger, Run};
+use super::requests::Request;
+use super::{Dealing, Entry};
+use crate::TrainError;
+use crate::batch::Batch;
+use crate::error::garbled;
+use crate::exec::{Address, Place, encode};
+
+/// Its rank. A pass cannot go on without it.
+pub(crate) const STEWARD: usize = 0;
+
+pub(super) struct Steward {
+    ledger: Mutex<Ledger>,
+    changed: Notify,
+}
+
+/// What a replica tells the steward.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Report {
+    /// The sender has taken the run. The answer is a grant, or `None`.
+    Taken {
+        run: Run,
+        span: usize,
+    },
+    Ended {
+        run: Run,
+        span: usize,
+        is_whole: bool,
+    },
+    /// No replica of the span that begins `at` a layer has room. The answer says whether to overdraw.
+    NoRoom {
+        run: Run,
+        at: Place,
+        attempt: usize,
+    },
+    /// For the book.
+    Filed(Place, Entry, bytes::Bytes),
+}
+
+impl Steward {
+    pub fn new(ledger: Ledger) -> Self {
+        Self { ledger: Mutex::new(ledger), changed: Notify::new() }
+    }
+
+    pub fn replays(&self) -> usize {
+        self.ledger.lock().replays()
+    }
+
+    pub fn hear(&self, dealing: &Dealing, from: usize, report: Report) -> Result<(), TrainError> {
+        let (ledger, peers) = (&mut *self.ledger.lock(), &dealing.peers);
+        if ledger.out().contains(&from) {
+            return Ok(());
+        }
+        self.changed.notify_one();
+        match report {
+            Report::Taken { run: run @ Run { number, microbatch }, span } => {
+                let layers = dealing.spans.get(span).ok_or_else(|| garbled(from))?.layers.clone();
+                let (grant, at) = (ledger.grant(run, span, from), |layer| Place { microbatch, layer });
+                peers.of_run(number).send(from, Address::Grant(at(layers.start)), vec![encode(&grant)])?;
+                let mut places = layers.map(at).filter(|_| grant.is_some());
+                places.try_for_each(|at| dealing.book.note_holder(peers, at, (from, number)))
+            }
+            Report::Ended { run, span, is_whole } => {
+                ledger.end(run, span, is_whole);
+                Ok(())
+            }
+            Report::NoRoom { run, at, attempt } => {
+                let answer = encode(&ledger.may_overdraw(run));
+                peers.of_run(run.number).send(from, Address::Overdraft { at, attempt }, vec![answer])
+            }
+            Report::Filed(at, entry, bytes) => dealing.book.write(peers, at, entry, bytes),
+        }
+    }
+
+    /// Leads the pass until it is complete.
+    pub async fn run(&self, dealing: &Dealing, batch: &Batch<'_>) -> Result<(), TrainError> {
+        let (hosts, communicator) = (0..batch.context.placement.hosts.len(), batch.peers.communicator());
+        let deal = |run: Run| async move {
+            let rank = match dealing.deal(batch, run, 0, |_| ()).await {
+                Err(TrainError::Mesh(error)) if communicator.is_excluded(error.peer) => error.peer,
+                outcome => outcome?,
+            };
+            Ok::<_, TrainError>((run, rank))
+        };
+        let (mut deals, mut open) = (FuturesUnordered::new(), BTreeSet::from_iter(0..dealing.spans.len()));
+        let mut out = dealing.out.clone();
+        loop {
+            {
+                let ledger = &mut *self.ledger.lock();
+                for peer in Vec::from_iter(out.borrow_and_update().difference(ledger.out()).copied()) {
+                    if !ledger.leave_out(peer) {
+                        return Err(MeshError { peer, kind: MeshErrorKind::Closed }.into());
+                    }
+                }
+                if ledger.is_complete() {
+                    tracing::debug!(step = batch.step, replays = ledger.replays(), "the pass is complete");
+                    let word = Request::Complete { out: ledger.out().iter().copied().collect() };
+                    let mut counted = hosts.filter(|rank| !ledger.out().contains(rank));
+                    return counted.try_for_each(|rank| dealing.request(rank, &word));
+                }
+                for span in open.extract_if(.., |&span| ledger.has_all(span) && ledger.out().is_empty()) {
+                    let mut replicas = dealing.spans[span].replicas.iter();
+                    replicas.try_for_each(|it| dealing.request(it.rank, &Request::HasAll { span }))?;
+                }
+                deals.extend(std::iter::from_fn(|| ledger.begin()).map(|run| deal(run).boxed()));
+            }
+            tokio::select! {
+                biased;
+                Some(dealt) = deals.next() => dealt.map(|(run, rank)| self.ledger.lock().note_dealt(run, rank))?,
+                () = self.changed.notified() => {}
+                Ok(()) = out.changed() => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! How a pass on whole layers goes on after its generation has ended, without the hosts that are out.
+//!
+//! Its links fail singly, and it waits for the leader to say who is out. It then sends no more gradients to owners, and ends with
+//! a share on each host, from which a later generation finishes the step.
+//!
+//! Invariant: a host that is out has no link to this one, so nothing that it sends from then on is heard.
+
+use std::collections::BTreeSet;
+
+use tokio::sync::{SetOnce, watch};
+use trimtab_net::collectives::{Communicator, MeshError, MeshErrorKind};
+
+use super::{OpenLot, PassKey};
+use crate::TrainError;
+
+/// What a host and its pass tell each other.
+#[derive(Default)]
+pub(super) struct Outages {
+    key: parking_lot::Mutex<Option<PassKey>>,
+    /// The links that have failed, to hosts that are not out.
+    pub broken: watch::Sender<Vec<MeshError>>,
+    out: watch::Sender<BTreeSet<usize>>,
+    wound_up: SetOnce<()>,
+}
+
+impl OpenLot {
+    /// The step of the pass on whole layers that is open.
+    pub fn step(&self) -> Option<u64> {
+        self.0.outages.key.lock().map(|key| key.step)
+    }
+
+    /// The ranks for which that pass waits, since their links have failed and they are not out.
+    pub fn broken_links(&self) -> Vec<usize> {
+        let Outages { broken, out, .. } = &self.0.outages;
+        broken.borrow().iter().map(|error| error.peer).filter(|peer| !out.borrow().contains(peer)).collect()
+    }
+
+    /// Tells that pass that its generation is over.
+    pub fn wind_up(&self) {
+        let _ = self.0.outages.wound_up.set(());
+    }
+
+    /// The same, and has it go on without these `ranks`. All of its other hosts must be told so too, in any order.
+    pub fn leave_out(&self, ranks: &[usize]) {
+        self.wind_up();
+        self.0.outages.broken.send_modify(|broken| broken.retain(|error| !ranks.contains(&error.peer)));
+        self.0.outages.out.send_modify(|out| out.extend(ranks));
+    }
+
+    pub(crate) fn watch_out(&self) -> watch::Receiver<BTreeSet<usize>> {
+        self.0.outages.out.subscribe()
+    }
+}
+
+/// Keeps a pass open, and its mesh tolerant, until it is dropped.
+pub(crate) struct Survival<'a> {
+    open: &'a OpenLot,
+    communicator: &'a Communicator,
+}
+
+impl<'a> Survival<'a> {
+    pub fn begin(open: &'a OpenLot, communicator: &'a Communicator, key: PassKey) -> Self {
+        communicator.set_tolerant(true);
+        *open.0.outages.key.lock() = Some(key);
+        open.0.is_open.send_replace(true);
+        Self { open, communicator }
+    }
+
+    /// Passes news between the host and the mesh. It ends only if this host itself is out.
+    pub async fn follow(&self) -> TrainError {
+        let (mut out, mut known, rank) = (self.open.watch_out(), Vec::new(), self.communicator.rank());
+        loop {
+            for peer in out.borrow_and_update().clone() {
+                if peer == rank {
+                    return MeshError { peer, kind: MeshErrorKind::Closed }.into();
+                }
+                self.communicator.exclude(peer);
+            }
+            tokio::select! {
+                biased;
+                _ = out.changed() => {}
+                broken = self.communicator.outages(&known) => {
+                    self.open.0.outages.broken.send_replace(broken.clone());
+                    known = broken;
+                }
+            }
+        }
+    }
+
+    pub fn is_wound_up(&self) -> bool {
+        self.open.0.outages.wound_up.initialized()
+    }
+
+    pub async fn wound_up(&self) {
+        self.open.0.outages.wound_up.wait().await;
+    }
+
+    /// Leaves the mesh once the others have all that this host has sent, and returns the error that the step ends with.
+    pub async fn leave(&self) -> TrainError {
+        self.communicator.close().await;
+        let peer = self.open.0.outages.out.borrow().first().copied().unwrap_or(self.communicator.rank());
+        MeshError { peer, kind: MeshErrorKind::Closed }.into()
+    }
+}
+
+impl Drop for Survival<'_> {
+    fn drop(&mut self) {
+        self.communicator.set_tolerant(false);
+        *self.open.0.outages.key.lock() = None;
+        self.open.0.outages.broken.send_replace(Vec::new());
+        self.open.0.is_open.send_replace(false);
+    }
+}

@@ -1,0 +1,222 @@
+//! A pass on whole layers goes on without a host, and what runs again changes no bit.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use trimtab_numerics::Random;
+
+use super::*;
+use crate::exec::Address;
+
+const KEYS: [&str; 6] = [
+    "parallelism.whole_layers=true",
+    "steps=2",
+    "eval.every=100",
+    "tokens_per_step=576",
+    "parallelism.microbatch_tokens=24",
+    "parallelism.partition_tokens=192",
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    Killed,
+    /// The others are told that it is out, and it goes on.
+    Suspected,
+}
+
+/// It befalls the victim when all hosts together have passed on hidden states or their gradients so many times.
+#[derive(Clone, Copy, Debug)]
+struct Loss {
+    victim: usize,
+    crossings: usize,
+    fate: Fate,
+}
+
+/// Hosts that keep their shares from one generation to the next.
+struct Pool<'a> {
+    fixture: &'a Fixture,
+    lots: Vec<Lots>,
+    threads: usize,
+    generations: u128,
+    /// The messages of the last generation, with their senders.
+    sent: Arc<Mutex<Vec<(usize, Address)>>>,
+}
+
+fn no_lots() -> Lots {
+    Lots::new(1 << 30, Duration::from_secs(3600))
+}
+
+impl<'a> Pool<'a> {
+    fn new(fixture: &'a Fixture, hosts: usize, threads: usize) -> Self {
+        let lots = (0..hosts).map(|_| no_lots()).collect();
+        Self { fixture, lots, threads, generations: 0, sent: Arc::default() }
+    }
+
+    /// Also returns the count of crossings.
+    async fn start(&mut self) -> (Cluster, Vec<OpenLot>, watch::Receiver<usize>) {
+        let mut cluster = self.fixture.start(self.lots.len(), self.threads, None).await;
+        assert!(cluster.trainers[0].context.has_whole_layers());
+        let (open, crossings) =
+            (Vec::from_iter(self.lots.iter().map(|_| OpenLot::default())), watch::Sender::new(0));
+        (self.generations, self.sent) = (self.generations + 1, Arc::default());
+        for (from, trainer) in cluster.trainers.iter_mut().enumerate() {
+            let (sent, crossings) = (self.sent.clone(), crossings.clone());
+            trainer.peers.tamper = Some(Arc::new(move |_, address, _| {
+                sent.lock().push((from, address));
+                if matches!(address, Address::Hidden(..) | Address::HiddenGradients(..)) {
+                    crossings.send_modify(|count| *count += 1);
+                }
+            }));
+        }
+        let hosts = cluster.trainers.iter_mut().zip(&self.lots).zip(&open);
+        let keep = hosts
+            .map(|((trainer, lots), open)| trainer.keep_lots(lots.clone(), open.clone(), self.generations));
+        try_join_all(keep).await.unwrap();
+        (cluster, open, crossings.subscribe())
+    }
+
+    /// By span.
+    async fn replicas(&self) -> Vec<Vec<usize>> {
+        let cluster = self.fixture.start(self.lots.len(), 0, None).await;
+        let context = &cluster.trainers[0].context;
+        let of_span = |span: &trimtab_job::placement::Span| {
+            context.replicas(span.layers.start, 1).iter().map(|it| it.rank).collect()
+        };
+        context.holders.spans.iter().map(of_span).collect()
+    }
+
+    /// Begins the first step, and plays the leader. Each host hears of each loss at a time of its own.
+    async fn lose(&mut self, losses: &[Loss], seed: u64) {
+        let (cluster, open, crossings) = self.start().await;
+        let (out, heard) = (&watch::Sender::new(BTreeSet::new()), &AtomicUsize::new(0));
+        let take_part = async |(rank, (mut trainer, open)): (usize, (Trainer, OpenLot))| {
+            let fate = async {
+                let Some(loss) = losses.iter().find(|it| it.victim == rank) else {
+                    return std::future::pending().await;
+                };
+                drop(crossings.clone().wait_for(|&count| count >= loss.crossings).await);
+                if loss.fate == Fate::Suspected {
+                    out.send_modify(|out| _ = out.insert(rank));
+                    std::future::pending().await
+                }
+            };
+            let hear = async {
+                let mut news = out.subscribe();
+                while news.changed().await.is_ok() {
+                    for _ in 0..Random::new(seed, "delay").bits(heard.fetch_add(1, Relaxed) as u64) % 40 {
+                        tokio::task::yield_now().await;
+                    }
+                    let ranks =
+                        Vec::from_iter(news.borrow_and_update().iter().copied().filter(|&it| it != rank));
+                    open.leave_out(&ranks);
+                }
+            };
+            tokio::select! {
+                biased;
+                () = fate => self.lots[rank].forget_shares_up_to(u64::MAX),
+                () = hear => {}
+                outcome = trainer.step() => assert!(matches!(outcome, Ok(_) | Err(TrainError::Mesh(_))), "{:?}", outcome.err()),
+            }
+            drop(trainer);
+            out.send_modify(|out| _ = out.insert(rank));
+        };
+        let all = join_all(cluster.trainers.into_iter().zip(open).enumerate().map(take_part));
+        tokio::time::timeout(Duration::from_secs(600), all).await.expect("the pass has hung");
+    }
+
+    /// Returns the step's digest, and whether this generation has computed nothing of it.
+    async fn finish(&mut self) -> (String, bool) {
+        let digest = self.start().await.0.step().await.unwrap().digest();
+        (digest, self.count(|address| matches!(address, Address::Dispatch(..))) == 0)
+    }
+
+    fn count(&self, is_it: impl Fn(Address) -> bool) -> usize {
+        self.sent.lock().iter().filter(|(_, address)| is_it(*address)).count()
+    }
+}
+
+/// Its first step takes one pass.
+fn fixture(keys: &[&str]) -> Fixture {
+    Fixture::new(&[&KEYS, keys].concat())
+}
+
+async fn oracle(fixture: &Fixture) -> String {
+    fixture.start(1, 0, None).await.step().await.unwrap().digest()
+}
+
+/// `TRIMTAB_JOBS=2000` runs more of them.
+#[tokio::test]
+async fn random_jobs_keep_their_digest_whichever_hosts_are_lost_or_suspected_and_whenever() {
+    let choices: [&[&[&str]]; 8] = [
+        &[&["model.layers=1"], &["model.layers=3"], &["model.layers=4", "model.dense_layers=1"]],
+        &[&[], &["model.tie_embeddings=true"]],
+        &[&[], &["parallelism.partition_tokens=576"], &["parallelism.microbatch_tokens=48"]],
+        &[&[], &[REROUTE], &[REROUTE, "balance.capacity_factor=1.25"], &["balance.capacity_factor=inf"]],
+        &[&[], &[], &["balance.controller='aux'"], &["balance.controller='none'"]],
+        &[&[], &[], &[LORA]],
+        &[&[], &["parallelism.microbatches_in_flight=2"], &["parallelism.microbatches_in_flight=9"]],
+        &[&[], &["checks.one_in=16"]],
+    ];
+    let (jobs, mut survived) = (std::env::var("TRIMTAB_JOBS").map_or(24, |it| it.parse().unwrap()), 0);
+    for seed in 0..jobs {
+        let draw = |index, count: usize| Random::new(seed, "replay").bits(index) as usize % count;
+        let keys = Vec::from_iter(
+            (0..).zip(choices).flat_map(|(at, of_key)| of_key[draw(at, of_key.len())]).copied(),
+        );
+        let fixture = fixture(&keys);
+        let mut pool = Pool::new(&fixture, 9 + draw(20, 8), draw(21, 3));
+        let crossings = 2 * (pool.replicas().await.len() - 1) * fixture.job.batch_layout().microbatches;
+        let loss = |index| Loss {
+            victim: draw(30 + index, pool.lots.len()),
+            crossings: 1 + draw(40 + index, crossings),
+            fate: [Fate::Killed, Fate::Suspected][draw(50 + index, 2)],
+        };
+        let losses = Vec::from_iter((0..=draw(22, 3) as u64).map(loss));
+        println!("seed {seed}: {keys:?} on {} hosts with {losses:?}", pool.lots.len());
+        pool.lose(&losses, seed).await;
+        let (digest, was_spared) = pool.finish().await;
+        assert_eq!(digest, oracle(&fixture).await);
+        survived += u64::from(was_spared);
+    }
+    println!("{survived} of {jobs} were spared");
+    assert!(2 * survived >= jobs, "{survived}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_loss_costs_only_that_hosts_microbatches_and_none_goes_back_below_its_layer() {
+    let fixture = fixture(&["model.layers=3", REROUTE]);
+    let (oracle, replicas) = (oracle(&fixture).await, Pool::new(&fixture, 12, 0).replicas().await);
+    let microbatches = fixture.job.batch_layout().microbatches;
+    for (span, fate) in (0..replicas.len()).flat_map(|span| [(span, Fate::Killed), (span, Fate::Suspected)]) {
+        let (mut pool, victim) = (Pool::new(&fixture, 12, 0), replicas[span][replicas[span].len() / 2]);
+        pool.lose(&[Loss { victim, crossings: 4 * microbatches, fate }], 0).await;
+        let taken = pool
+            .sent
+            .lock()
+            .iter()
+            .filter(|it| it.0 == victim && matches!(it.1, Address::Bid { .. }))
+            .count();
+        let runs = pool.count(|address| matches!(address, Address::Grant(at) if at.layer == 0));
+        let returns =
+            pool.count(|address| matches!(address, Address::HiddenGradients(at, ..) if at.layer == 1));
+        println!("span {span} of {replicas:?}: {runs} runs, {returns} returns, {taken} bids");
+        assert!(microbatches < runs && runs < 2 * microbatches, "{runs} runs in span {span}");
+        assert!(replicas[0].contains(&victim) || returns <= microbatches, "{returns} in span {span}");
+        assert_eq!(pool.finish().await, (oracle.clone(), true), "{fate:?} in span {span}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_its_steward_or_a_layers_last_replica_the_step_begins_again() {
+    let fixture = fixture(&["model.layers=3"]);
+    let (oracle, replicas) = (oracle(&fixture).await, Pool::new(&fixture, 8, 0).replicas().await);
+    for victims in [&[0][..], &replicas[2]] {
+        let mut pool = Pool::new(&fixture, 8, 0);
+        let loss = |&victim: &usize| Loss { victim, crossings: 60, fate: Fate::Killed };
+        pool.lose(&Vec::from_iter(victims.iter().map(loss)), 0).await;
+        assert_eq!(pool.finish().await, (oracle.clone(), false));
+    }
+}
