@@ -28,7 +28,7 @@ pub(super) struct LotControl {
     /// Says that its task has ended, and so has dropped the trainer.
     pub ended: CancellationToken,
     /// Set once the trainer is gone, with its fault if it had one.
-    outcome: Arc<SetOnce<Option<Fault>>>,
+    pub outcome: Arc<SetOnce<Option<Fault>>>,
     /// The next generation takes it over, so that its vitals show the lot's progress.
     pub meter: ComputeMeter,
 }

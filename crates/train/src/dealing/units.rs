@@ -30,6 +30,16 @@ impl Units {
         self.0.get(&(Bucket::Stage(layer).index(), layer)).into_iter().flatten().copied().collect()
     }
 
+    pub fn extend(&mut self, other: &Self) {
+        other.0.iter().for_each(|(key, list)| self.0.entry(*key).or_default().extend(list));
+    }
+
+    /// How many of the `microbatches` some layer lacks.
+    pub fn lacking(&self, model: &ModelDescription, microbatches: usize) -> usize {
+        let layers = Vec::from_iter((0..model.stages.len()).map(|layer| self.of(layer)));
+        (0..microbatches as u32).filter(|it| !layers.iter().all(|done| done.contains(it))).count()
+    }
+
     /// Whether a pass can add what these lists lack. A visit adds to all layers of its span, or to none.
     pub fn suit_the_spans(&self, holders: &Holders) -> bool {
         let is_alike = |layers: &Range<usize>| layers.clone().all(|it| self.of(it) == self.of(layers.start));

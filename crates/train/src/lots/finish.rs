@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use trimtab_checkpoint::sabotage::{Bug, planted};
@@ -15,7 +16,7 @@ use super::PassKey;
 use super::share::{Counted, Held, Shares};
 use crate::accounting::Accounts;
 use crate::context::Context;
-use crate::dealing::Units;
+use crate::dealing::{Earlier, STEWARD, Units};
 use crate::error::garbled;
 use crate::exec::{Address, Peers, Phase, Task, URGENT};
 use crate::replicas::{PackedSum, add_packed_gradient};
@@ -23,10 +24,6 @@ use crate::state::Gradients;
 use crate::{TrainError, Trainer};
 
 impl Shares {
-    fn lists(&self) -> impl Iterator<Item = &Units> + Clone {
-        self.0.iter().map(|it| &it.label.units)
-    }
-
     fn own(&self) -> impl DoubleEndedIterator<Item = &Held> {
         self.0.iter().filter_map(|it| it.held.as_ref())
     }
@@ -38,27 +35,56 @@ impl Shares {
 }
 
 impl Trainer {
-    /// The result of a pass, if the shares of earlier generations spare it. All hosts call it together.
+    /// The result of a pass, if earlier generations have left shares of it. What those lack runs again.
+    /// All hosts call it together.
     pub(crate) async fn finish_from_shares(
         &mut self,
         key: PassKey,
     ) -> Result<Option<(Accounts, Gradients)>, TrainError> {
         self.shares.0.retain(|it| it.label.key.step >= key.step);
         let shares = Shares(self.shares.0.extract_if(.., |it| it.label.key == key).collect());
-        let microbatches = self.layout.microbatches;
-        let is_complete = || Units::check(self.context.model(), microbatches, shares.lists()).is_ok();
-        if shares.0.is_empty() || self.checks_many(key.step) || !is_complete() {
-            self.context.keeper.iter().for_each(|keeper| keeper.lots.forget_shares_of(key));
+        let (mut done, context, microbatches) = (Units::default(), &self.context, self.layout.microbatches);
+        shares.0.iter().for_each(|it| done.extend(&it.label.units));
+        let lacking = done.lacking(context.model(), microbatches);
+        let router = shares.0.iter().find(|it| it.label.has_routes);
+        let can_run_again = router.is_some() && done.suit_the_spans(&context.holders);
+        if self.checks_many(key.step) || lacking > 0 && !can_run_again {
+            context.keeper.iter().for_each(|keeper| keeper.lots.forget_shares_of(key));
             return Ok(None);
         }
-        tracing::debug!(target: "step", rank = self.context.rank, finishes = key.step);
-        shares.own().next_back().inspect(|held| self.context.pool.timer.add(held.spent));
-        self.carried_microbatches = microbatches.saturating_sub(shares.replayed());
-        self.state.settle().await?;
-        let mut accounts = self.empty_accounts(true, None);
-        accounts.loads = accounts.rows();
-        let gradients = self.state.owned.keys().map(|&chunk| (chunk, ChunkGradient::default())).collect();
+        tracing::debug!(target: "step", rank = context.rank, has_all_shares = lacking == 0);
+        shares.own().next_back().inspect(|held| context.pool.timer.add(held.spent));
+        let (accounts, gradients) = match router.filter(|_| lacking > 0) {
+            Some(router) => {
+                let routes = self.routes_from(router).await?;
+                self.training_pass(key, Earlier { done, routes }).await?
+            }
+            None => self.no_pass().await?,
+        };
+        self.carried_microbatches = microbatches.saturating_sub(lacking + shares.replayed());
         self.add_shares(&shares, accounts, gradients).await.map(Some)
+    }
+
+    /// Brings the routes that a share has to the steward.
+    async fn routes_from(
+        &mut self,
+        Counted { rank, held, .. }: &Counted,
+    ) -> Result<Option<Bytes>, TrainError> {
+        let (peers, address) = (self.peers.next_pass(), Address::CarriedLedger { part: 0 });
+        if let Some(Held { share, .. }) = held {
+            peers.send(STEWARD, address, Vec::from_iter(share.routes.clone()))?;
+        }
+        if peers.rank() != STEWARD {
+            return Ok(None);
+        }
+        peers.receive(*rank, address).await?.pop().map(Some).ok_or_else(|| garbled(*rank))
+    }
+
+    async fn no_pass(&mut self) -> Result<(Accounts, Gradients), TrainError> {
+        self.state.settle().await?;
+        let accounts = self.empty_accounts(true, None);
+        let gradients = self.state.owned.keys().map(|&chunk| (chunk, ChunkGradient::default())).collect();
+        Ok((Accounts { loads: accounts.rows(), ..accounts }, gradients))
     }
 
     async fn add_shares(
@@ -67,6 +93,7 @@ impl Trainer {
         mut accounts: Accounts,
         gradients: Gradients,
     ) -> Result<(Accounts, Gradients), TrainError> {
+        self.state.settle().await?;
         let (peers, context) = (&self.peers.next_pass(), &self.context);
         let sum = |(chunk, gradient)| (chunk, Arc::new(Mutex::new(gradient)));
         let sums = &BTreeMap::from_iter(gradients.into_iter().map(sum));
@@ -99,7 +126,7 @@ impl Trainer {
                 name: "add gradients",
                 index: bucket.index(),
             };
-            let add = |(sum, parameters, bytes): (Arc<Mutex<ChunkGradient>>, usize, bytes::Bytes)| {
+            let add = |(sum, parameters, bytes): (Arc<Mutex<ChunkGradient>>, usize, Bytes)| {
                 add_packed_gradient(&mut sum.lock(), parameters, &bytes).ok_or(())
             };
             context.pool.try_map(task, additions, add).await.map_err(|()| garbled(from))
@@ -107,7 +134,7 @@ impl Trainer {
         try_join_all(Vec::from_iter(arrivals.into_iter().map(receive))).await?;
 
         for own in shares.own().map(|held| &held.share.accounts) {
-            own.units.0.iter().for_each(|(at, list)| accounts.units.0.entry(*at).or_default().extend(list));
+            accounts.units.extend(&own.units);
             accounts.merge(own);
             accounts.loads.iter_mut().zip(&own.loads).for_each(|(load, rows)| *load += rows);
         }

@@ -167,7 +167,7 @@ impl JobHealth {
     /// step loses a host, no generation lasts from one commit to the next. Call it before [`Self::note_commit`].
     pub fn time_first_step(&mut self, now: Instant, record: &StepRecord, save: &SaveConfig) {
         let save_s = record.seconds.total() * save.mean_interval_steps();
-        if !self.has_committed && record.recomputed_microbatches > 0 && save_s > 0.0 {
+        if !self.has_committed && save_s > 0.0 {
             self.pace.add_run(now, save_s, self.members.len());
         }
     }

@@ -1,0 +1,145 @@
+//! On whole layers a step outlives a lost host. Equal digests cannot show that, so these tests count microbatches too.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use tracing_subscriber::filter::Targets;
+use trimtab_chaos::nemesis::{Disruption, Node, Phase, Testbed, Trigger};
+use trimtab_chaos::sim::{LONG_LINE_VARIANT, Scenario, Scripted, Simulator, Survivals};
+use trimtab_checkpoint::sabotage::{Bug, plant};
+
+/// The last hosts are spot hosts, so none of them is the steward.
+const HOSTS: usize = 11;
+const SPOT_HOSTS: usize = 8;
+const MICROBATCHES: u64 = 24;
+const STEPS: u64 = 6;
+
+#[derive(Debug)]
+struct Run {
+    digests: Vec<String>,
+    /// In all steps together.
+    recomputed: u64,
+    survivals: Survivals,
+}
+
+/// Calls `disturb` as step 4 begins.
+fn run(seed: u64, disturb: impl FnOnce(&mut Scripted<'_>)) -> Run {
+    let mut scenario =
+        Scenario { hosts_wanted: HOSTS, spot_hosts: SPOT_HOSTS, ..Scenario::clean(LONG_LINE_VARIANT) };
+    (scenario.layout.host_count, scenario.layout.copies, scenario.layout.server_count) = (HOSTS, 2, 2);
+    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (100, 4);
+    let mut outcome = None;
+    Simulator::new().unwrap().run_script(seed, &scenario, &["min_hosts=6"], |cluster: &mut Scripted<'_>| {
+        cluster.answers_while_computing = true;
+        cluster.poll_until("step 4 begins", 1, |it| it.newest_step_begun() == 4);
+        disturb(cluster);
+        let seen = |cluster: &Scripted<'_>| {
+            let history = cluster.recorder().history();
+            let records = history.iter().flat_map(|it| it.seen.records()).filter(|it| it.step <= STEPS);
+            BTreeMap::from_iter(records.map(|it| (it.step, it.clone())))
+        };
+        cluster.wait_until("clients have seen its steps", |it| seen(it).len() == STEPS as usize);
+        let steps = seen(cluster);
+        outcome = Some(Run {
+            digests: steps.values().map(|it| it.digest.clone()).collect(),
+            recomputed: steps.values().map(|it| it.extras["recomputed_microbatches"].as_u64().unwrap()).sum(),
+            survivals: cluster.survivals(),
+        });
+    });
+    outcome.unwrap()
+}
+
+fn clean_digests() -> Vec<String> {
+    let Run { digests, recomputed, survivals } = run(0, |_| ());
+    assert_eq!((recomputed, survivals), (0, Survivals::default()));
+    digests
+}
+
+fn spot_host(seed: u64) -> Node {
+    HOSTS - 1 - seed as usize % SPOT_HOSTS
+}
+
+/// Strikes in the middle of the pass, when the step before is saved.
+fn strike(cluster: &mut Scripted<'_>, victim: Node, disruption: Disruption) {
+    cluster.poll_until("step 3 is saved", 1, |it| it.committed_step() == Some(3));
+    let trigger = Trigger { phase: Phase::Backward, skip: 12, disruption, victim: Some(victim) };
+    assert!(cluster.await_trigger(trigger, 60_000).is_some());
+}
+
+fn strike_before_the_commit(cluster: &mut Scripted<'_>, victim: Node) {
+    cluster.poll_until("step 3 is saved", 1, |it| it.committed_step() == Some(3));
+    let trigger =
+        Trigger { phase: Phase::Write, skip: 0, disruption: Disruption::Kill, victim: Some(victim) };
+    assert!(cluster.await_trigger(trigger, 60_000).is_some());
+}
+
+#[test]
+fn a_pass_goes_on_without_a_host_that_is_killed_or_frozen() {
+    let clean = clean_digests();
+    (0..6u64).into_par_iter().for_each(|seed| {
+        let disruption = [Disruption::Kill, Disruption::Freeze, Disruption::CutPower][seed as usize % 3];
+        let outcome = run(seed, |cluster| strike(cluster, spot_host(seed), disruption));
+        assert_eq!((&outcome.digests, outcome.survivals), (&clean, Survivals { finished: 1, completed: 0 }));
+        assert!(outcome.recomputed < MICROBATCHES, "seed {seed}: {outcome:?}");
+    });
+}
+
+#[test]
+fn it_outlives_a_second_loss_a_host_that_wakes_and_a_change_of_leader() {
+    let clean = clean_digests();
+    (0..6u64).into_par_iter().for_each(|seed| {
+        let outcome = run(seed, |cluster| {
+            let leader = cluster.leader();
+            strike(cluster, spot_host(seed), Disruption::Freeze);
+            match seed % 3 {
+                0 => cluster.disrupt(&[leader], Disruption::Kill),
+                1 => cluster.disrupt(&[spot_host(seed + 4)], Disruption::Kill),
+                _ => {}
+            }
+            if seed % 3 > 0 {
+                cluster.wait(4500);
+                cluster.revive(spot_host(seed));
+            }
+        });
+        assert_eq!(outcome.digests, clean, "seed {seed}");
+        assert_eq!(outcome.survivals, Survivals { finished: 1, completed: 0 }, "seed {seed}");
+    });
+}
+
+#[test]
+fn a_host_that_is_lost_before_the_commit_costs_only_its_own_share() {
+    let clean = clean_digests();
+    (0..4u64).into_par_iter().for_each(|seed| {
+        let outcome = run(seed, |cluster| strike_before_the_commit(cluster, spot_host(seed)));
+        assert_eq!((&outcome.digests, outcome.survivals), (&clean, Survivals { finished: 0, completed: 1 }));
+        assert!((1..MICROBATCHES).contains(&outcome.recomputed), "seed {seed}: {outcome:?}");
+    });
+}
+
+#[test]
+fn seeds_with_losses_in_their_steps_pass_and_most_outlive_some() {
+    let simulator = Simulator::new().unwrap();
+    let has_outlived = |&seed: &u64| {
+        let outcome = simulator.run_scenario(seed, &Scenario::with_losses_in_steps(seed), &Targets::new());
+        assert_eq!(outcome.violations, [], "seed {seed}");
+        outcome.survivals != Survivals::default()
+    };
+    assert!((0..8u64).into_par_iter().filter(has_outlived).count() >= 5);
+}
+
+#[test]
+fn sums_that_count_twice_are_caught_by_the_digest_and_wrong_lists_save_nothing() {
+    let clean = clean_digests();
+    let lose_a_host = || run(1, |cluster| strike(cluster, spot_host(1), Disruption::Kill));
+    plant(Some(Bug::LotCountedTwice));
+    assert_ne!(lose_a_host().digests, clean);
+    for bug in [Bug::ReplayAddsEverywhere, Bug::LostSumsStillCount] {
+        plant(Some(bug));
+        let outcome = lose_a_host();
+        assert_eq!(outcome.digests, clean, "{bug:?}");
+        assert!(
+            outcome.recomputed == MICROBATCHES || outcome.survivals.completed > 0,
+            "{bug:?}: {outcome:?}"
+        );
+    }
+}
