@@ -18,6 +18,8 @@ use crate::faults::link_fault;
 use crate::roll_call::{Answer, Verdict};
 use crate::vitals::ComputeMeter;
 
+/// A host may close its links before a slower one has heard that the pass is complete. The leader sees for itself if one has died.
+const LAST_WORD_AWAITED_FOR: Duration = Duration::from_secs(2);
 const PROGRESS_POLL: Duration = Duration::from_millis(100);
 
 /// What a generation shares with its process, so that its lot can outlive it. Cheap to clone.
@@ -121,9 +123,18 @@ pub(super) struct Pass {
 }
 
 impl Pass {
-    /// Fails as soon as a link to a host that is not out has failed, so that another generation takes another roll call.
+    /// Fails if a link to a host that is not out has failed, so that another generation takes another roll call.
     pub async fn end(&self) -> Result<(), Fault> {
         let LotControl { open, outcome, .. } = &self.control;
+        let failure = async {
+            loop {
+                let error = open.cut_off().await;
+                tokio::time::sleep(LAST_WORD_AWAITED_FOR).await;
+                if !open.broken_links().is_empty() {
+                    return error;
+                }
+            }
+        };
         tokio::select! {
             biased;
             outcome = outcome.wait() => match outcome {
@@ -131,7 +142,7 @@ impl Pass {
                 None | Some(Fault::Closed(_) | Fault::Cut(_)) => Ok(()),
                 Some(fault) => Err(fault.clone()),
             },
-            error = open.cut_off() => Err(link_fault(&self.members, &error)),
+            error = failure => Err(link_fault(&self.members, &error)),
         }
     }
 

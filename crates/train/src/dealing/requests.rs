@@ -82,6 +82,7 @@ impl Dealing {
                 (Request::HasAll { span }, _) if span < self.spans.len() => self.close(span),
                 (Request::Complete { out }, _) => {
                     self.complete(batch, &out);
+                    batch.context.keeper.iter().for_each(|keeper| keeper.open.note_complete());
                     return Ok(true);
                 }
                 _ => return Err(garbled(from)),

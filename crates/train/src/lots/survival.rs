@@ -6,6 +6,7 @@
 //! Invariant: a host that is out has no link to this one, so nothing that it sends from then on is heard.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tokio::sync::{SetOnce, watch};
 use trimtab_net::collectives::{Communicator, MeshError, MeshErrorKind};
@@ -21,6 +22,8 @@ pub(super) struct Outages {
     pub broken: watch::Sender<Vec<MeshError>>,
     out: watch::Sender<BTreeSet<usize>>,
     wound_up: SetOnce<()>,
+    /// Whether the steward has said so. Hosts that are quicker to seal their shares then close their links.
+    is_complete: AtomicBool,
 }
 
 impl OpenLot {
@@ -31,8 +34,13 @@ impl OpenLot {
 
     /// The ranks for which that pass waits, since their links have failed and they are not out.
     pub fn broken_links(&self) -> Vec<usize> {
-        let Outages { broken, out, .. } = &self.0.outages;
-        broken.borrow().iter().map(|error| error.peer).filter(|peer| !out.borrow().contains(peer)).collect()
+        let Outages { broken, out, is_complete, .. } = &self.0.outages;
+        let is_awaited = |peer: &usize| !is_complete.load(Relaxed) && !out.borrow().contains(peer);
+        broken.borrow().iter().map(|error| error.peer).filter(is_awaited).collect()
+    }
+
+    pub(crate) fn note_complete(&self) {
+        self.0.outages.is_complete.store(true, Relaxed);
     }
 
     /// Tells that pass that its generation is over.
@@ -62,6 +70,7 @@ impl<'a> Survival<'a> {
     pub fn begin(open: &'a OpenLot, communicator: &'a Communicator, key: PassKey) -> Self {
         communicator.set_tolerant(true);
         *open.0.outages.key.lock() = Some(key);
+        open.0.outages.is_complete.store(false, Relaxed);
         open.0.is_open.send_replace(true);
         Self { open, communicator }
     }
