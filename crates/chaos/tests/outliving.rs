@@ -55,21 +55,30 @@ fn clean_digests() -> Vec<String> {
     digests
 }
 
-fn spot_host(seed: u64) -> Node {
-    HOSTS - 1 - seed as usize % SPOT_HOSTS
+/// A spot host with experts. The head has only one replica, and so cannot do without it.
+fn victim(cluster: &Scripted<'_>, seed: u64) -> Node {
+    let (step, layout) = (cluster.recorder().newest().unwrap(), cluster.layout());
+    let has_experts = |&host: &Node| step.layers.iter().any(|layer| layer.host_load[&layout.name(host)] > 0);
+    let hosts = Vec::from_iter(cluster.spot_hosts().filter(has_experts));
+    hosts[seed as usize % hosts.len()]
 }
 
 /// Strikes in the middle of the pass, when the step before is saved.
-fn strike(cluster: &mut Scripted<'_>, victim: Node, disruption: Disruption) {
-    cluster.poll_until("step 3 is saved", 1, |it| it.committed_step() == Some(3));
-    let trigger = Trigger { phase: Phase::Backward, skip: 12, disruption, victim: Some(victim) };
-    assert!(cluster.await_trigger(trigger, 60_000).is_some());
-}
-
-fn strike_before_the_commit(cluster: &mut Scripted<'_>, victim: Node) {
+fn strike(cluster: &mut Scripted<'_>, seed: u64, disruption: Disruption) -> Node {
     cluster.poll_until("step 3 is saved", 1, |it| it.committed_step() == Some(3));
     let trigger =
-        Trigger { phase: Phase::Write, skip: 0, disruption: Disruption::Kill, victim: Some(victim) };
+        Trigger { phase: Phase::Backward, skip: 6, disruption, victim: Some(victim(cluster, seed)) };
+    cluster.await_trigger(trigger, 60_000).unwrap()
+}
+
+fn strike_before_the_commit(cluster: &mut Scripted<'_>, seed: u64) {
+    cluster.poll_until("step 3 is saved", 1, |it| it.committed_step() == Some(3));
+    let trigger = Trigger {
+        phase: Phase::Write,
+        skip: 0,
+        disruption: Disruption::Kill,
+        victim: Some(victim(cluster, seed)),
+    };
     assert!(cluster.await_trigger(trigger, 60_000).is_some());
 }
 
@@ -78,7 +87,7 @@ fn a_pass_goes_on_without_a_host_that_is_killed_or_frozen() {
     let clean = clean_digests();
     (0..6u64).into_par_iter().for_each(|seed| {
         let disruption = [Disruption::Kill, Disruption::Freeze, Disruption::CutPower][seed as usize % 3];
-        let outcome = run(seed, |cluster| strike(cluster, spot_host(seed), disruption));
+        let outcome = run(seed, |cluster| _ = strike(cluster, seed, disruption));
         assert_eq!((&outcome.digests, outcome.survivals), (&clean, Survivals { finished: 1, completed: 0 }));
         assert!(outcome.recomputed < MICROBATCHES, "seed {seed}: {outcome:?}");
     });
@@ -89,16 +98,16 @@ fn it_outlives_a_second_loss_a_host_that_wakes_and_a_change_of_leader() {
     let clean = clean_digests();
     (0..6u64).into_par_iter().for_each(|seed| {
         let outcome = run(seed, |cluster| {
-            let leader = cluster.leader();
-            strike(cluster, spot_host(seed), Disruption::Freeze);
+            let (leader, second) = (cluster.leader(), victim(cluster, seed + 4));
+            let first = strike(cluster, seed, Disruption::Freeze);
             match seed % 3 {
                 0 => cluster.disrupt(&[leader], Disruption::Kill),
-                1 => cluster.disrupt(&[spot_host(seed + 4)], Disruption::Kill),
+                1 => cluster.disrupt(&[second], Disruption::Kill),
                 _ => {}
             }
             if seed % 3 > 0 {
                 cluster.wait(4500);
-                cluster.revive(spot_host(seed));
+                cluster.revive(first);
             }
         });
         assert_eq!(outcome.digests, clean, "seed {seed}");
@@ -110,7 +119,7 @@ fn it_outlives_a_second_loss_a_host_that_wakes_and_a_change_of_leader() {
 fn a_host_that_is_lost_before_the_commit_costs_only_its_own_share() {
     let clean = clean_digests();
     (0..4u64).into_par_iter().for_each(|seed| {
-        let outcome = run(seed, |cluster| strike_before_the_commit(cluster, spot_host(seed)));
+        let outcome = run(seed, |cluster| strike_before_the_commit(cluster, seed));
         assert_eq!((&outcome.digests, outcome.survivals), (&clean, Survivals { finished: 0, completed: 1 }));
         assert!((1..MICROBATCHES).contains(&outcome.recomputed), "seed {seed}: {outcome:?}");
     });
@@ -130,7 +139,7 @@ fn seeds_with_losses_in_their_steps_pass_and_most_outlive_some() {
 #[test]
 fn sums_that_count_twice_are_caught_by_the_digest_and_wrong_lists_save_nothing() {
     let clean = clean_digests();
-    let lose_a_host = || run(1, |cluster| strike(cluster, spot_host(1), Disruption::Kill));
+    let lose_a_host = || run(1, |cluster| _ = strike(cluster, 1, Disruption::Kill));
     plant(Some(Bug::LotCountedTwice));
     assert_ne!(lose_a_host().digests, clean);
     for bug in [Bug::ReplayAddsEverywhere, Bug::LostSumsStillCount] {

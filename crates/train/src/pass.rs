@@ -1,6 +1,8 @@
 //! One pass over a batch on one host: weights come in, the group's microbatches stream through, and gradients go out.
 
-use futures::future::{OptionFuture, try_join, try_join_all, try_join3, try_join5};
+use std::pin::pin;
+
+use futures::future::{OptionFuture, select, try_join, try_join_all, try_join3, try_join5};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use trimtab_job::BatchLayout;
@@ -133,7 +135,8 @@ impl Trainer {
             let (routes, replayed) = dealing.routes_and_replays();
             self.keep_share(Share { key, accounts: accounts.clone(), sums, routes, replayed });
             if survival.is_wound_up() {
-                return Err(survival.leave().await);
+                // A host that is put out meanwhile is not waited for.
+                return Err(select(pin!(survival.leave()), pin!(survival.follow())).await.factor_first().0);
             }
         }
         Ok((accounts, gradients))
