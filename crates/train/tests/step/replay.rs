@@ -111,6 +111,9 @@ impl<'a> Pool<'a> {
                     }
                     let ranks =
                         Vec::from_iter(news.borrow_and_update().iter().copied().filter(|&it| it != rank));
+                    if !open.is_open() {
+                        break;
+                    }
                     open.leave_out(&ranks);
                 }
             };
@@ -158,7 +161,7 @@ async fn random_jobs_keep_their_digest_whichever_hosts_are_lost_or_suspected_and
         &[&[], &[], &["balance.controller='aux'"], &["balance.controller='none'"]],
         &[&[], &[], &[LORA]],
         &[&[], &["parallelism.microbatches_in_flight=2"], &["parallelism.microbatches_in_flight=9"]],
-        &[&[], &["checks.one_in=16"]],
+        &[&[], &["checks.one_in=32"]],
     ];
     let (jobs, mut survived) = (std::env::var("TRIMTAB_JOBS").map_or(24, |it| it.parse().unwrap()), 0);
     for seed in 0..jobs {

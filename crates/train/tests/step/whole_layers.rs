@@ -109,13 +109,16 @@ async fn a_host_that_stands_still_gets_only_a_few_of_its_gradients() {
     ];
     let fixture =
         fixture(&[&keys[..], &["balance.controller='none'", "balance.capacity_factor=inf"]].concat());
-    let mut cluster = fixture.start(3, 0, None).await;
+    // All wait for the steward, so it is the host in the middle.
+    let mut placement = Placement::clone(&fixture.start(3, 0, None).await.trainers[0].context.placement);
+    placement.parallelism.groups[0].swap(0, 1);
+    let mut cluster = fixture.start_with(placement, 0, None).await;
     let (sent, began) = (Arc::new(Mutex::new([0; 2])), Instant::now());
     for trainer in &mut cluster.trainers {
         let (sent, from) = (sent.clone(), trainer.context.rank);
         trainer.peers.tamper = Some(Arc::new(move |to, address, _| match address {
-            Address::Hidden(_) if [from, to] == [0, 1] => sent.lock()[0] += 1,
-            Address::HiddenGradients(_) if [from, to] == [1, 0] => sent.lock()[1] += 1,
+            Address::Hidden(_) if [from, to] == [1, 0] => sent.lock()[0] += 1,
+            Address::HiddenGradients(_) if [from, to] == [0, 1] => sent.lock()[1] += 1,
             _ => {}
         }));
     }
@@ -125,17 +128,17 @@ async fn a_host_that_stands_still_gets_only_a_few_of_its_gradients() {
         let stands_still = || rank == 2 && sent.lock()[0] > 0;
         tokio::select! {
             biased;
-            () = seconds(1), if rank == 0 => {}
+            () = seconds(1), if rank == 1 => {}
             () = poll_fn(|_| if stands_still() { Poll::Ready(()) } else { Poll::Pending }) => {}
             output = &mut step => return (output.unwrap(), [0; 2]),
         }
-        seconds(if rank == 0 { 3 } else { 2 }).await;
+        seconds(if rank == 1 { 3 } else { 2 }).await;
         let meanwhile = *sent.lock();
         (step.await.unwrap(), meanwhile)
     };
     let (outputs, seen): (Vec<_>, Vec<_>) =
         join_all(cluster.trainers.iter_mut().map(step)).await.into_iter().unzip();
-    let [held, gradients] = seen[0];
+    let [held, gradients] = seen[1];
     assert!(held > 2 * WAITING_GRADIENTS && (1..=WAITING_GRADIENTS).contains(&gradients), "{seen:?}");
     assert_eq!([cluster.save(outputs).unwrap().digest()], fixture.digests(1).await[..]);
 }
