@@ -177,7 +177,9 @@ impl Generations {
 
     fn stop(&mut self) -> impl Future<Output = FromJob> + use<> {
         *self.host.winding_up.lock() = None;
-        *self.host.lots.lock() = no_lots(&self.host.config);
+        // A leader may die before all hosts have its order, and the next one would let the others keep their work.
+        let lots = no_lots(&self.host.config).with_doubts_of(&self.host.lots.lock());
+        *self.host.lots.lock() = lots;
         self.end_all()
     }
 

@@ -98,6 +98,12 @@ impl Lots {
         })))
     }
 
+    /// Takes over any sign of wrong arithmetic that `earlier` lots have had.
+    pub fn with_doubts_of(self, earlier: &Self) -> Self {
+        self.0.lock().has_doubts = earlier.0.lock().has_doubts;
+        self
+    }
+
     /// Frees the parts of `step` and of all earlier ones.
     pub fn forget_up_to(&self, step: u64) {
         self.0.lock().parts.retain(|part| part.label.key.step > step);

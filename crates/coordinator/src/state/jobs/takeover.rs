@@ -1,4 +1,4 @@
-//! A new leader adopts the generations that hosts are still running, and stops those that it cannot. No I/O.
+//! A new leader adopts the generations that hosts are still running, and interrupts those that it cannot. No I/O.
 //!
 //! Invariants:
 //! - It decides once, before it answers any client. A host that connects later is told to stop.
@@ -78,7 +78,8 @@ impl State {
 
     fn end_earlier_work(&mut self, host: &HostId, may_count: bool) {
         if let Some(running) = self.hosts.get_mut(host).and_then(|it| it.session.as_mut()?.running.take()) {
-            let goes_on = may_count && self.still_names(&running);
+            let goes_on =
+                may_count && self.jobs.get(&running.generation.job).is_some_and(|it| it.record.wants_hosts());
             let end = if goes_on { protocol::Order::Interrupt } else { protocol::Order::Stop };
             self.order([Order::Tell(host.clone(), end(running.generation))]);
         }
