@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use futures::future::{OptionFuture, select, try_join, try_join_all, try_join3, try_join5};
+use futures::future::{OptionFuture, select, try_join, try_join_all, try_join3, try_join4};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use trimtab_job::BatchLayout;
@@ -16,7 +16,7 @@ use crate::batch::{Batch, Microbatch, Reader};
 use crate::context::Context;
 use crate::dealing::{Dealing, Earlier};
 use crate::exec::Peers;
-use crate::lots::{Carried, Lot, PassKey, Share, Survival, deliver};
+use crate::lots::{Carried, Inherited, Lot, PassKey, Share, Survival, deliver, hand_in};
 use crate::replicas::{LoadedModel, PackedSum};
 use crate::routing::{lead_capacity, leeways};
 use crate::sampling::{Sampling, TakenSamples};
@@ -36,6 +36,15 @@ pub(crate) struct Purpose {
     pub earlier: Earlier,
     /// Which of `eval.sets` is evaluated, if not the job's own data.
     pub set: Option<usize>,
+}
+
+/// What one host has at the end of a pass.
+struct Outcome {
+    accounts: Accounts,
+    /// They are incomplete if the pass has been wound up.
+    gradients: Gradients,
+    /// Its own, by bucket, if the pass can outlive a host.
+    sums: Vec<Vec<PackedSum>>,
 }
 
 /// Shares out the microbatches of `step` that are not `done`.
@@ -78,8 +87,20 @@ impl Trainer {
             lane_count(&context.job, &layout, &context.placement, group, counts)
         };
         let turns = schedule.microbatches_of[context.group()].len();
+        let kept_key = training.filter(|_| !self.checks_many(step));
+        let open = context
+            .keeper
+            .as_ref()
+            .filter(|_| kept_key.is_some() && context.has_whole_layers())
+            .map(|it| &it.open);
         let deal = || {
-            Dealing::new(context, peers.clone(), (step, &layout, in_flight), self.standing.clone(), earlier)
+            Dealing::new(
+                context,
+                (peers.clone(), open.cloned().unwrap_or_default()),
+                (step, &layout, in_flight),
+                self.standing.clone(),
+                earlier,
+            )
         };
         let dealing = context.has_whole_layers().then(deal).transpose()?;
         if training.is_some() {
@@ -95,7 +116,6 @@ impl Trainer {
         };
         let leeways = leeways(context, &schedule, &token_holders, training.is_some());
         let empty = self.empty_accounts(training.is_some(), set);
-        let kept_key = training.filter(|_| !self.checks_many(step));
         let lot = Lot::new(context, kept_key, self.speculation, turns, empty);
         let model = LoadedModel::empty(context.model().moe_layers());
         let batch = &Batch {
@@ -121,19 +141,24 @@ impl Trainer {
             carried: &carried,
             samplings: &samplings,
         };
-        let survival = (context.keeper.as_ref().zip(kept_key).filter(|_| dealing.is_some()))
-            .map(|(keeper, key)| Survival::begin(&keeper.open, batch.peers.communicator(), key));
-        let (gradients, sums) = tokio::select! {
+        let survival =
+            open.zip(kept_key).map(|(open, key)| Survival::begin(open, batch.peers.communicator(), key));
+        let (survival, inherited) = (survival.as_ref(), Inherited::default());
+        let inherit =
+            survival.zip(kept_key).map(|(survival, key)| inherited.receive(batch, survival, key).boxed());
+        let Outcome { accounts, gradients, sums } = tokio::select! {
             biased;
-            Some(error) = OptionFuture::from(survival.as_ref().map(Survival::follow)) => return Err(error),
-            outcome = self.compute(batch, samples, survival.as_ref()) => outcome?,
+            Some(error) = OptionFuture::from(survival.map(Survival::follow)) => return Err(error),
+            Some(Err(error)) = OptionFuture::from(batch.dealing.map(|it| it.listen(batch).boxed())) => return Err(error),
+            Some(error) = OptionFuture::from(inherit) => return Err(error),
+            outcome = self.compute(batch, samples, survival) => outcome?,
             error = lot.wind_up(batch) => return Err(error),
         };
-        let units = dealing.as_ref().map(Dealing::take_units).unwrap_or_default();
-        let accounts = Accounts { units, ..lot.take_accounts(batch) };
-        if let (Some(survival), Some(dealing), Some(key)) = (&survival, &dealing, kept_key) {
+        if let (Some(survival), Some(dealing), Some(key)) = (survival, batch.dealing, kept_key) {
+            let handed_in = dealing.handed_in.get().expect("the pass is complete");
+            inherited.into_shares(handed_in).for_each(|stripe| self.keep_share(stripe));
             let (routes, replayed) = dealing.routes_and_replays();
-            self.keep_share(Share { key, accounts: accounts.clone(), sums, routes, replayed });
+            self.keep_share(Share { key, accounts: accounts.clone(), sums, routes, replayed, stripe: None });
             if survival.is_wound_up() {
                 // A host that is put out meanwhile is not waited for.
                 return Err(select(pin!(survival.leave()), pin!(survival.follow())).await.factor_first().0);
@@ -155,13 +180,12 @@ impl Trainer {
         if trained_step.is_some_and(|step| self.checks_many(step)) { planned.div_ceil(2) } else { planned }
     }
 
-    /// With a `survival` it also returns this host's sums, by bucket. If that is wound up, the gradients are incomplete.
     async fn compute(
         &self,
         batch: &Batch<'_>,
         samples: Vec<TakenSamples>,
         survival: Option<&Survival<'_>>,
-    ) -> Result<(Gradients, Vec<Vec<PackedSum>>), TrainError> {
+    ) -> Result<Outcome, TrainError> {
         let (Batch { context, peers, model, lot, carried, .. }, replicas) = (batch, &self.replicas);
         let is_forward_busy = self.forward_pass_needs_the_link();
 
@@ -201,24 +225,49 @@ impl Trainer {
         let buckets = context.chunks.buckets().rev().filter(|_| batch.is_training);
         let reductions =
             try_join_all(buckets.map(|bucket| self.reduce(batch, bucket, &passes[bucket.index()], survival)));
+        let own_part = async {
+            let (_, (), (), reduced) =
+                try_join4(weights, lead_capacity(batch), microbatches, reductions).await?;
+            let (gradients, sums): (Vec<_>, _) = reduced.into_iter().rev().unzip();
+            self.conclude(batch, gradients.into_iter().flatten().collect(), sums, survival).boxed().await
+        };
         // Meanwhile other hosts compute a sample of this host's units again.
         let cross_checks = lot.unless_cut_off(batch, cross_check::run(batch, samples));
-        let (_, (), (), reduced, ()) =
-            try_join5(weights, lead_capacity(batch), microbatches, reductions, cross_checks).await?;
-        if !batch.is_training {
+        Ok(try_join(own_part, cross_checks).await?.0)
+    }
+
+    /// Call it when this host has computed all of its units. One that has to leave hands in its share, and fails.
+    async fn conclude(
+        &self,
+        batch: &Batch<'_>,
+        gradients: Gradients,
+        mut sums: Vec<Vec<PackedSum>>,
+        survival: Option<&Survival<'_>>,
+    ) -> Result<Outcome, TrainError> {
+        let (&Batch { context, model, lot, dealing, .. }, replicas) = (batch, &self.replicas);
+        let is_wound_up = survival.is_some_and(Survival::is_wound_up);
+        // Replays may have used a bucket after its sums were taken.
+        for (bucket, kept) in context.chunks.buckets().zip(&mut sums).filter(|_| is_wound_up) {
+            dealing.inspect(|dealing| dealing.seal(bucket));
+            kept.extend(replicas.take_sums(context, model, bucket).await.pack(context).await);
+        }
+        if is_wound_up || !batch.is_training {
             try_join_all(context.chunks.buckets().map(|bucket| replicas.check(context, model, bucket)))
                 .await?;
         }
-        let (gradients, mut sums): (Vec<_>, Vec<_>) = reduced.into_iter().rev().unzip();
-        // Replays may have used a bucket after its sums were taken.
-        for (bucket, kept) in
-            context.chunks.buckets().zip(&mut sums).filter(|_| survival.is_some_and(Survival::is_wound_up))
-        {
-            batch.dealing.iter().for_each(|dealing| dealing.seal(bucket));
-            kept.extend(replicas.take_sums(context, model, bucket).await.pack(context).await);
-            replicas.check(context, model, bucket).await?;
+        let units = dealing.map(Dealing::take_units).unwrap_or_default();
+        let accounts = Accounts { units, ..lot.take_accounts(batch) };
+        if let Some((survival, dealing)) = survival.zip(dealing) {
+            tokio::select! {
+                biased;
+                _ = dealing.handed_in.wait() => {}
+                handed_in = hand_in(batch, dealing, &accounts, &sums) => {
+                    handed_in?;
+                    return Err(survival.leave().await);
+                }
+            }
         }
-        Ok((gradients.into_iter().flatten().collect(), sums))
+        Ok(Outcome { accounts, gradients, sums })
     }
 
     async fn stream_microbatches(

@@ -6,52 +6,31 @@
 //! Invariant: a credit depends only on its giver's own backward pass, so waiting for one cannot deadlock.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use trimtab_job::placement::WAITING_GRADIENTS;
 
-use crate::TrainError;
-use crate::context::Context;
-use crate::exec::{Address, Peers};
+use super::Dealing;
 
-/// One host's counts in one pass, by the other rank and the first layer above the cut.
-pub(super) struct Credits {
-    peers: Peers,
-    sent: Mutex<BTreeMap<(usize, usize), usize>>,
-    used: Mutex<BTreeMap<(usize, usize), usize>>,
-}
+/// The gradients that this host may still send, by the span that they leave and the rank that they go to.
+#[derive(Default)]
+pub(super) struct Credits(Mutex<BTreeMap<(usize, usize), Arc<Semaphore>>>);
 
-/// The gradients that each replica of `layer` may have sent to one host which has not used them yet.
-fn allowed(context: &Context, layer: usize) -> usize {
-    WAITING_GRADIENTS.div_ceil(context.hosts_of(layer).len())
-}
-
-/// Counts one more, and returns the count before it.
-fn next(counts: &Mutex<BTreeMap<(usize, usize), usize>>, key: (usize, usize)) -> usize {
-    let mut counts = counts.lock();
-    let count = counts.entry(key).or_default();
-    std::mem::replace(count, *count + 1)
-}
-
-impl Credits {
-    pub fn new(peers: Peers) -> Self {
-        Self { peers, sent: Mutex::default(), used: Mutex::default() }
+impl Dealing {
+    fn credits(&self, span: usize, rank: usize) -> Arc<Semaphore> {
+        let allowed = || Semaphore::new(WAITING_GRADIENTS.div_ceil(self.spans[span].replicas.len())).into();
+        self.credits.0.lock().entry((span, rank)).or_insert_with(allowed).clone()
     }
 
-    /// Waits until another gradient may go from `layer` to `rank`, or that is out.
-    pub async fn take(&self, context: &Context, rank: usize, layer: usize) -> Result<(), TrainError> {
-        match next(&self.sent, (rank, layer)).checked_sub(allowed(context, layer)) {
-            Some(number) => self.receive(rank, layer, number).await,
-            None => Ok(()),
-        }
+    /// Waits until another gradient may go from `span` to `rank`.
+    pub(super) async fn take_credit(&self, span: usize, rank: usize) {
+        self.credits(span, rank).acquire().await.expect("it is never closed").forget();
     }
 
-    async fn receive(&self, rank: usize, layer: usize, number: usize) -> Result<(), TrainError> {
-        self.peers.unless_out(self.peers.receive(rank, Address::Credit { layer, number }).await).map(drop)
-    }
-
-    /// Call it when a gradient that `rank` has sent from `layer` has passed this host's layers.
-    pub fn give(&self, rank: usize, layer: usize) -> Result<(), TrainError> {
-        self.peers.send(rank, Address::Credit { layer, number: next(&self.used, (rank, layer)) }, Vec::new())
+    /// Call it when `rank` has used one.
+    pub(super) fn return_credit(&self, span: usize, rank: usize) {
+        self.credits(span, rank).add_permits(1);
     }
 }

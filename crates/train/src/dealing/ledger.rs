@@ -67,6 +67,8 @@ pub(super) struct Ledger {
     /// By span, those that are not out.
     replicas: Vec<Vec<Replica>>,
     out: BTreeSet<usize>,
+    /// By the rank that has left, those that keep its sums.
+    heirs: BTreeMap<usize, Vec<usize>>,
     in_flight_max: usize,
     microbatches: Vec<Microbatch>,
     /// Those that need a run and have none. Those that were broken off go first, since others' routing may wait for them.
@@ -92,9 +94,9 @@ impl Ledger {
         };
         let microbatches = Vec::from_iter((0..microbatches).map(microbatch));
         let lacking = |span| microbatches.iter().filter(|it| it.counted[span] == Counted::Nowhere).count();
-        let (lacking, (out, due, running)) = (spans.map(lacking).collect(), Default::default());
+        let (lacking, (out, heirs, due, running)) = (spans.map(lacking).collect(), Default::default());
         let mut ledger =
-            Self { replicas, out, in_flight_max, microbatches, due, running, runs_begun: 0, lacking };
+            Self { replicas, out, heirs, in_flight_max, microbatches, due, running, runs_begun: 0, lacking };
         (0..ledger.microbatches.len()).for_each(|microbatch| ledger.settle(microbatch));
         ledger
     }
@@ -139,20 +141,25 @@ impl Ledger {
         }
     }
 
-    /// `None` if the run is over, since the host from which `rank` has taken it is out.
-    pub fn grant(&mut self, run: Run, span: usize, rank: usize) -> Option<Grant> {
+    /// `None` if the run is over, since the host from which `rank` has taken it is out. A visit that
+    /// `is_repeat` takes the place of another, which will get no gradient.
+    pub fn grant(&mut self, run: Run, span: usize, rank: usize, is_repeat: bool) -> Option<Grant> {
         let lacks = *self.microbatches.get(run.microbatch)?.counted.get(span)? == Counted::Nowhere;
         let (adds, is_out) = (lacks || planted(Bug::ReplayAddsEverywhere), self.out.contains(&rank));
-        let open = self.open(run).filter(|open| open.reached == span && !is_out)?;
-        let grant = Grant { adds, passes_gradient: open.has_added };
-        (open.reached, open.has_added) = (span + 1, open.has_added || adds);
+        let is_next = |open: &OpenRun| {
+            if is_repeat { open.visits.contains_key(&(span + 1)) } else { open.reached == span }
+        };
+        let open = self.open(run).filter(|open| is_next(open) && !is_out)?;
+        let grant = Grant { adds, passes_gradient: span > 0 && open.has_added };
+        (open.reached, open.has_added) = (open.reached.max(span + 1), open.has_added || adds);
         open.visits.insert(span, (rank, adds));
         Some(grant)
     }
 
     /// Ends a visit. One that `is_whole` has gone both ways, and its host will finish whatever it has to add.
-    pub fn end(&mut self, run: Run, span: usize, is_whole: bool) {
-        let Some((rank, adds)) = self.open(run).and_then(|open| open.visits.remove(&span)) else { return };
+    pub fn end(&mut self, run: Run, span: usize, rank: usize, is_whole: bool) {
+        let open = self.open(run).filter(|open| open.visits.get(&span).is_some_and(|visit| visit.0 == rank));
+        let Some((_, adds)) = open.and_then(|open| open.visits.remove(&span)) else { return };
         let counted = &mut self.microbatches[run.microbatch].counted[span];
         if adds && is_whole && *counted == Counted::Nowhere {
             *counted = Counted::By(rank);
@@ -161,14 +168,21 @@ impl Ledger {
         self.settle(run.microbatch);
     }
 
-    /// Strikes out all that `rank` has added. Returns false if that leaves a span without a replica.
-    pub fn leave_out(&mut self, rank: usize) -> bool {
+    /// Strikes out all that `rank` has added, unless it has `heirs`, and all that it has inherited. Returns false if that leaves
+    /// a span without a replica.
+    pub fn leave_out(&mut self, rank: usize, heirs: Option<Vec<usize>>) -> bool {
         self.out.insert(rank);
+        let bereft = self.heirs.extract_if(.., |_, heirs| heirs.contains(&rank));
+        let mut lost = Vec::from_iter(bereft.map(|(origin, _)| Counted::By(origin)));
+        match heirs.filter(|heirs| !heirs.iter().any(|heir| self.out.contains(heir))) {
+            Some(heirs) => _ = self.heirs.insert(rank, heirs),
+            None => lost.push(Counted::By(rank)),
+        }
         self.replicas.iter_mut().for_each(|replicas| replicas.retain(|it| it.rank != rank));
         for microbatch in 0..self.microbatches.len() {
             let Microbatch { counted, run, .. } = &mut self.microbatches[microbatch];
             for (counted, lacking) in counted.iter_mut().zip(&mut self.lacking) {
-                if *counted == Counted::By(rank) && !planted(Bug::LostSumsStillCount) {
+                if lost.contains(counted) && !planted(Bug::LostSumsStillCount) {
                     (*counted, *lacking) = (Counted::Nowhere, *lacking + 1);
                 }
             }
@@ -209,6 +223,11 @@ impl Ledger {
 
     pub fn out(&self) -> &BTreeSet<usize> {
         &self.out
+    }
+
+    /// Those of them whose sums count all the same.
+    pub fn handed_in(&self) -> Vec<usize> {
+        self.heirs.keys().copied().collect()
     }
 
     /// The runs of microbatches that had run before, in this pass.

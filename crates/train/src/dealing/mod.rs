@@ -15,6 +15,7 @@ mod book;
 mod credit;
 mod ledger;
 mod offers;
+mod repeat;
 mod requests;
 mod steward;
 mod units;
@@ -26,7 +27,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::channel::mpsc;
-use futures::future::{OptionFuture, try_join3};
+use futures::future::{OptionFuture, try_join};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
@@ -46,11 +47,11 @@ use self::credit::Credits;
 use self::ledger::{Ledger, Run};
 use self::steward::{Report, Steward};
 use self::units::layers_adding_to;
-use crate::TrainError;
 use crate::batch::Batch;
 use crate::context::Context;
 use crate::error::garbled;
-use crate::exec::{Peers, Place};
+use crate::exec::{Address, Peers, Place};
+use crate::{OpenLot, TrainError};
 
 /// A visit's operations for each multiply-add of its forward pass.
 const FLOP_PER_MAC: f64 = 6.0;
@@ -71,8 +72,12 @@ pub(crate) struct Dealing {
     steward: Option<Steward>,
     /// For what concerns the whole pass.
     peers: Peers,
-    /// The ranks that are out.
-    out: watch::Receiver<BTreeSet<usize>>,
+    /// It hears of nothing unless the pass can outlive a host.
+    open: OpenLot,
+    /// The ranks that are out, or are leaving.
+    gone: watch::Receiver<BTreeSet<usize>>,
+    /// Once the pass is complete, those of them whose heirs' stripes count.
+    pub handed_in: SetOnce<Vec<usize>>,
     spans: Vec<Span>,
     credits: Credits,
     standing: Arc<Mutex<Standing>>,
@@ -115,7 +120,7 @@ impl Dealing {
     /// For a pass that has at most so many microbatches `in_flight`.
     pub fn new(
         context: &Context,
-        peers: Peers,
+        (peers, open): (Peers, OpenLot),
         (step, layout, in_flight): (u64, &BatchLayout, usize),
         standing: Arc<Mutex<Standing>>,
         Earlier { done, routes }: Earlier,
@@ -147,9 +152,11 @@ impl Dealing {
         Ok(Self {
             book: routes.map_or_else(|| Ok(Book::default()), |it| Book::from_bytes(&it))?,
             steward,
-            out: context.keeper.as_ref().map(|it| it.open.clone()).unwrap_or_default().watch_out(),
+            gone: open.watch_gone(),
+            open,
+            handed_in: SetOnce::new(),
             spans,
-            credits: Credits::new(peers.clone()),
+            credits: Credits::default(),
             peers,
             standing,
             state: Mutex::new(state),
@@ -177,16 +184,41 @@ impl Dealing {
         ((0..context.model().moe_layers()).map(share).sum::<f64>() * microbatches as f64).ceil() as usize
     }
 
-    /// Runs this host's visits until the pass is complete. `passed` is told of each bucket to which one has added.
+    /// Runs this host's visits until the pass is complete, or it has to leave. `passed` is told of each bucket to which one has added.
     pub async fn run(&self, batch: &Batch<'_>, passed: &(dyn Fn(Bucket) + Sync)) -> Result<(), TrainError> {
         let arrivals = self.unstarted.lock().take().expect("a pass runs once");
         let visits = arrivals.map(Ok).try_for_each_concurrent(None, |visit| self.visit(batch, visit, passed));
         let lead = OptionFuture::from(self.steward.as_ref().map(|it| it.run(self, batch)));
-        try_join3(self.listen(batch).boxed(), lead.map(Option::transpose).boxed(), visits.boxed()).await?;
+        let leave = async {
+            self.departure(batch.context.rank).await;
+            self.take_no_more();
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            never = leave => never,
+            outcome = try_join(lead.map(Option::transpose).boxed(), visits.boxed()) => outcome?,
+        };
+        (0..self.spans.len()).for_each(|span| self.close(span));
         if batch.is_training {
             batch.context.pool.progress.finish();
         }
         Ok(())
+    }
+
+    pub fn is_gone(&self, rank: usize) -> bool {
+        self.gone.borrow().contains(&rank)
+    }
+
+    /// Waits until `rank` is gone.
+    async fn departure(&self, rank: usize) {
+        drop(self.gone.clone().wait_for(|gone| gone.contains(&rank)).await);
+    }
+
+    /// Tells the steward who has this host's share, and waits for its answer.
+    pub async fn report_heirs(&self, heirs: Vec<usize>) -> Result<(), TrainError> {
+        self.report(Report::HandedIn { heirs })?;
+        self.peers.receive(STEWARD, Address::Released).await.map(drop)
     }
 
     fn close(&self, span: usize) {
@@ -194,11 +226,19 @@ impl Dealing {
     }
 
     /// Takes in the steward's last word, which may be the first that this host hears of those who are `out`.
-    fn complete(&self, batch: &Batch, out: &[usize]) {
-        batch.context.keeper.iter().filter(|_| !out.is_empty()).for_each(|it| it.open.leave_out(out));
+    fn complete(&self, out: &[usize], handed_in: Vec<usize>) {
+        if !out.is_empty() {
+            self.open.leave_out(out);
+        }
+        let _ = self.handed_in.set(handed_in);
         (0..self.spans.len()).for_each(|span| self.close(span));
-        self.arrivals.close_channel();
         // What is left was taken from a host that is out, and will get no grant.
+        self.take_no_more();
+    }
+
+    /// Also gives up the visits that have not turned back.
+    fn take_no_more(&self) {
+        self.arrivals.close_channel();
         let left = Vec::from_iter(self.state.lock().visits.keys().copied());
         left.into_iter().for_each(|visit| self.give_up(visit, true));
     }
@@ -257,15 +297,17 @@ impl Dealing {
         let seconds_per_mac = self.standing.lock().pace.seconds_per_mac().unwrap_or(ordinary);
         // Replays raise the load limit as other runs do.
         let turn = (span, number.checked_sub(1)? as usize);
-        Some(self.state.lock().workload.bid(turn, size, replicas[(*position)?].room, seconds_per_mac))
+        let room = if self.is_gone(batch.context.rank) { 0 } else { replicas[(*position)?].room };
+        Some(self.state.lock().workload.bid(turn, size, room, seconds_per_mac))
     }
 
-    fn take(&self, batch: &Batch, run: Run, span: usize, from: usize) -> Result<(), TrainError> {
-        let (visit, state) = (Arc::new(Visit::new(run, span, from)), &mut *self.state.lock());
-        self.arrivals.unbounded_send(visit.clone()).map_err(|_| garbled(from))?;
+    fn take(&self, batch: &Batch, visit: Visit) -> Result<(), TrainError> {
+        let (visit, state) = (Arc::new(visit), &mut *self.state.lock());
+        let Visit { run, span, is_repeat, .. } = *visit;
+        self.arrivals.unbounded_send(visit.clone()).map_err(|_| garbled(visit.sender()))?;
         state.workload.take((span, run.number as usize), self.size(batch, span, run.microbatch));
         state.visits.insert(visit.key(), visit);
-        self.report(Report::Taken { run, span })
+        self.report(Report::Taken { run, span, is_repeat })
     }
 
     /// Has the steward keep what the routing of other microbatches needs.

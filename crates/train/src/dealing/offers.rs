@@ -19,14 +19,14 @@ use super::bids::Bid;
 use super::ledger::Run;
 use super::requests::Request;
 use super::steward::Report;
-use super::{Dealing, STEWARD};
+use super::{Dealing, STEWARD, Visit};
 use crate::TrainError;
 use crate::batch::Batch;
 use crate::error::garbled;
 use crate::exec::{Address, Place, encode};
 
 /// A few choices level the queues nearly as well as all, and their cost does not grow with the replicas.
-const BIDDERS_MAX: usize = 6;
+pub(super) const BIDDERS_MAX: usize = 6;
 /// A sender that has a good bid waits so long for each further one. A frozen replica thus holds up only what it has taken.
 const BID_PATIENCE: Duration = Duration::from_millis(500);
 /// How long a sender that has found no room waits before it asks again, at first and at most.
@@ -35,15 +35,17 @@ const ROOM_PAUSES: [Duration; 2] = [Duration::from_millis(2), Duration::from_mil
 /// The answer is a bid, or `None` if the receiver has taken the run.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Offer {
-    run: Run,
-    span: usize,
-    attempt: usize,
-    terms: Terms,
+    pub run: Run,
+    pub span: usize,
+    pub attempt: usize,
+    pub terms: Terms,
+    /// Whether the sender is in the next span, and has the gradient.
+    pub is_repeat: bool,
 }
 
 /// When a replica is to take a run.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Terms {
+pub(super) enum Terms {
     Never,
     /// If it has room, and this is still its [`Bid::taken`].
     AsBid(u64),
@@ -63,11 +65,11 @@ impl Dealing {
         let (at, replicas) = (self.place(run, span), &self.spans[span].replicas);
         let first = batch.unit_keys("bidders").fork(at.layer as u64).bits(at.microbatch as u64) as usize;
         let in_turn = || replicas.iter().map(|it| it.rank).cycle().skip(first % replicas.len());
-        let is_in = |&rank: &usize| !self.peers.communicator().is_excluded(rank);
+        let is_in = |&rank: &usize| !self.is_gone(rank);
         let (mut unasked, mut bids) = (Vec::new(), BTreeMap::<usize, Bid>::new());
         let mut pause = ROOM_PAUSES[0];
         for attempt in 0.. {
-            let offer = |terms| Offer { run, span, attempt, terms };
+            let offer = |terms| Offer { run, span, attempt, terms, is_repeat: false };
             bids.retain(|rank, _| is_in(rank));
             let link_s = |rank| if span == 0 { 0.0 } else { self.link_s(rank) };
             let best = bids.iter().min_by_key(|&(&rank, bid)| bid.rank(link_s(rank)));
@@ -103,7 +105,7 @@ impl Dealing {
         unreachable!("the attempts have no end")
     }
 
-    async fn ask(
+    pub(super) async fn ask(
         &self,
         rank: usize,
         offer @ Offer { run, span, attempt, .. }: Offer,
@@ -115,7 +117,7 @@ impl Dealing {
             .await
     }
 
-    async fn collect_bids(
+    pub(super) async fn collect_bids(
         &self,
         ranks: &[usize],
         offer: Offer,
@@ -141,12 +143,13 @@ impl Dealing {
     }
 
     pub(super) fn answer(&self, batch: &Batch, from: usize, offer: Offer) -> Result<(), TrainError> {
-        let Offer { run, span, attempt, terms } = offer;
+        let Offer { run, span, attempt, terms, is_repeat } = offer;
         let bid = self.bid(batch, run, span).ok_or_else(|| garbled(from))?;
         let takes = terms == Terms::Always
             || bid.has_room && [Terms::IfRoom, Terms::AsBid(bid.taken)].contains(&terms);
+        let takes = takes && !self.is_gone(batch.context.rank);
         if takes {
-            self.take(batch, run, span, from)?;
+            self.take(batch, Visit::new(run, span, from, is_repeat))?;
         }
         let address = Address::Bid { at: self.place(run, span), attempt };
         self.peers.of_run(run.number).send(from, address, vec![encode(&(!takes).then_some(bid))])

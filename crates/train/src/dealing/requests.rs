@@ -27,13 +27,18 @@ pub(super) enum Request {
         span: usize,
         is_from_above: bool,
     },
+    /// The sender has used a gradient that the receiver has sent from this span.
+    Used {
+        span: usize,
+    },
     /// From the steward: unless a host is lost, nothing more will be added to the span.
     HasAll {
         span: usize,
     },
-    /// From the steward: every span has every microbatch, in the sums of the hosts that are not `out`.
+    /// From the steward: every span has every microbatch, in the sums of the hosts that are not `out` or have `handed_in`.
     Complete {
         out: Vec<usize>,
+        handed_in: Vec<usize>,
     },
 }
 
@@ -50,7 +55,7 @@ impl Dealing {
     }
 
     /// Serves the steward, and the replicas of this host's spans and of their neighbours. The steward serves all.
-    pub(super) async fn listen(&self, batch: &Batch<'_>) -> Result<(), TrainError> {
+    pub async fn listen(&self, batch: &Batch<'_>) -> Result<(), TrainError> {
         let is_near = |span| self.steward.is_some() || self.own_spans().any(|own| own.abs_diff(span) <= 1);
         let near = self.spans.iter().enumerate().filter(|&(span, _)| is_near(span));
         let mut ranks = Vec::from_iter(near.flat_map(|(_, span)| &span.replicas).map(|it| it.rank));
@@ -80,9 +85,10 @@ impl Dealing {
                     self.give_up((span, run), is_from_above)
                 }
                 (Request::HasAll { span }, _) if span < self.spans.len() => self.close(span),
-                (Request::Complete { out }, _) => {
-                    self.complete(batch, &out);
-                    batch.context.keeper.iter().for_each(|keeper| keeper.open.note_complete());
+                (Request::Used { span }, _) if span < self.spans.len() => self.return_credit(span, from),
+                (Request::Complete { out, handed_in }, _) => {
+                    self.complete(&out, handed_in);
+                    self.open.note_complete();
                     return Ok(true);
                 }
                 _ => return Err(garbled(from)),

@@ -34,6 +34,7 @@ pub(super) enum Report {
     Taken {
         run: Run,
         span: usize,
+        is_repeat: bool,
     },
     Ended {
         run: Run,
@@ -46,8 +47,17 @@ pub(super) enum Report {
         at: Place,
         attempt: usize,
     },
+    /// The sender leaves, and these ranks have its share.
+    HandedIn {
+        heirs: Vec<usize>,
+    },
     /// For the book.
     Filed(Place, Entry, bytes::Bytes),
+}
+
+fn leave_out(ledger: &mut Ledger, peer: usize, heirs: Option<Vec<usize>>) -> Result<(), TrainError> {
+    let has_replicas = ledger.leave_out(peer, heirs);
+    if has_replicas { Ok(()) } else { Err(MeshError { peer, kind: MeshErrorKind::Closed }.into()) }
 }
 
 impl Steward {
@@ -66,20 +76,25 @@ impl Steward {
         }
         self.changed.notify_one();
         match report {
-            Report::Taken { run: run @ Run { number, microbatch }, span } => {
+            Report::Taken { run: run @ Run { number, microbatch }, span, is_repeat } => {
                 let layers = dealing.spans.get(span).ok_or_else(|| garbled(from))?.layers.clone();
-                let (grant, at) = (ledger.grant(run, span, from), |layer| Place { microbatch, layer });
+                let (grant, at) =
+                    (ledger.grant(run, span, from, is_repeat), |layer| Place { microbatch, layer });
                 peers.of_run(number).send(from, Address::Grant(at(layers.start)), vec![encode(&grant)])?;
                 let mut places = layers.map(at).filter(|_| grant.is_some());
                 places.try_for_each(|at| dealing.book.note_holder(peers, at, (from, number)))
             }
             Report::Ended { run, span, is_whole } => {
-                ledger.end(run, span, is_whole);
+                ledger.end(run, span, from, is_whole);
                 Ok(())
             }
             Report::NoRoom { run, at, attempt } => {
                 let answer = encode(&ledger.may_overdraw(run));
                 peers.of_run(run.number).send(from, Address::Overdraft { at, attempt }, vec![answer])
+            }
+            Report::HandedIn { heirs } => {
+                peers.send(from, Address::Released, Vec::new())?;
+                leave_out(ledger, from, Some(heirs))
             }
             Report::Filed(at, entry, bytes) => dealing.book.write(peers, at, entry, bytes),
         }
@@ -96,18 +111,20 @@ impl Steward {
             Ok::<_, TrainError>((run, rank))
         };
         let (mut deals, mut open) = (FuturesUnordered::new(), BTreeSet::from_iter(0..dealing.spans.len()));
-        let mut out = dealing.out.clone();
+        let mut out = dealing.open.watch_out();
         loop {
             {
                 let ledger = &mut *self.ledger.lock();
                 for peer in Vec::from_iter(out.borrow_and_update().difference(ledger.out()).copied()) {
-                    if !ledger.leave_out(peer) {
-                        return Err(MeshError { peer, kind: MeshErrorKind::Closed }.into());
-                    }
+                    leave_out(ledger, peer, None)?;
                 }
-                if ledger.is_complete() {
+                // A host that leaves would take its share along.
+                if ledger.is_complete() && dealing.gone.borrow().is_subset(ledger.out()) {
                     tracing::debug!(step = batch.step, replays = ledger.replays(), "the pass is complete");
-                    let word = Request::Complete { out: ledger.out().iter().copied().collect() };
+                    let word = Request::Complete {
+                        out: ledger.out().iter().copied().collect(),
+                        handed_in: ledger.handed_in(),
+                    };
                     let mut counted = hosts.filter(|rank| !ledger.out().contains(rank));
                     return counted.try_for_each(|rank| dealing.request(rank, &word));
                 }

@@ -6,6 +6,7 @@
 //! Invariant: a visit adds nothing until it has turned back, and is never given up afterwards. Its accounts count only if its
 //! gradients do. So a host's sums, its lists and its accounts always cover the same microbatches.
 
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 
 use futures::future::try_join;
@@ -16,6 +17,7 @@ use trimtab_job::placement::Bucket;
 
 use super::bids::Leg;
 use super::ledger::{Grant, Run};
+use super::repeat::Search;
 use super::requests::Request;
 use super::steward::Report;
 use super::{Dealing, STEWARD};
@@ -24,9 +26,12 @@ use crate::exec::{Address, Place};
 use crate::{TrainError, microbatch};
 
 pub(crate) struct Visit {
-    run: Run,
-    span: usize,
-    sender: usize,
+    pub(super) run: Run,
+    pub(super) span: usize,
+    /// See [`super::repeat`].
+    pub(super) is_repeat: bool,
+    /// The host from which it has the run, and then the one that is to get the gradient.
+    sender: Mutex<usize>,
     /// The replica of the next span that has taken the run, or may have.
     receiver: Mutex<Option<usize>>,
     grant: OnceLock<Grant>,
@@ -50,9 +55,18 @@ enum Stop {
 }
 
 impl Visit {
-    pub(super) fn new(run: Run, span: usize, sender: usize) -> Self {
-        let (receiver, grant, stop) = Default::default();
-        Self { run, span, sender, receiver, grant, stage: Mutex::new(Stage::Taken), stop }
+    pub(super) fn new(run: Run, span: usize, from: usize, is_repeat: bool) -> Self {
+        let ((grant, stop), receiver) = (Default::default(), Mutex::new(is_repeat.then_some(from)));
+        Self {
+            run,
+            span,
+            is_repeat,
+            sender: Mutex::new(from),
+            receiver,
+            grant,
+            stage: Mutex::new(Stage::Taken),
+            stop,
+        }
     }
 
     pub(super) fn key(&self) -> (usize, u32) {
@@ -65,6 +79,10 @@ impl Visit {
 
     pub fn adds(&self) -> bool {
         self.grant().adds
+    }
+
+    pub(super) fn sender(&self) -> usize {
+        *self.sender.lock()
     }
 
     fn receiver(&self) -> usize {
@@ -85,8 +103,9 @@ impl Dealing {
         passed: &(dyn Fn(Bucket) + Sync),
     ) -> Result<(), TrainError> {
         let (&Visit { run, span, .. }, lot) = (&*visit, batch.lot.for_one_visit(batch.context));
-        let own =
-            &Batch { peers: self.peers.of_run(run.number), lot: &lot, visit: Some(&visit), ..batch.clone() };
+        let mut peers = self.peers.of_run(run.number);
+        peers.is_repeat = visit.is_repeat;
+        let own = &Batch { peers, lot: &lot, visit: Some(&visit), ..batch.clone() };
         let stop = tokio::select! {
             biased;
             &stop = visit.stop.wait() => Some(stop),
@@ -99,7 +118,7 @@ impl Dealing {
             batch.lot.count_visit(&lot);
         }
         if stop == Some(Stop::GivenUp) {
-            let below = span.checked_sub(1).map(|span| (visit.sender, span, true));
+            let below = span.checked_sub(1).map(|span| (visit.sender(), span, true));
             let above = visit.receiver.lock().map(|rank| (rank, span + 1, false));
             for (rank, span, is_from_above) in below.into_iter().chain(above) {
                 self.request(rank, &Request::GivenUp { run: run.number, span, is_from_above })?;
@@ -160,6 +179,9 @@ impl Dealing {
     /// Chooses the replica to which a microbatch goes on.
     pub async fn deal_on(&self, batch: &Batch<'_>) -> Result<(), TrainError> {
         let visit = visit_of(batch);
+        if visit.is_repeat {
+            return Ok(());
+        }
         self.deal(batch, visit.run, visit.span + 1, |rank| *visit.receiver.lock() = Some(rank)).await?;
         self.standing.lock().links.entry(visit.receiver()).or_default().note_dealt();
         Ok(())
@@ -167,13 +189,16 @@ impl Dealing {
 
     /// The other end of a microbatch's way across the start of a span, for the host that has it `is_above` or below.
     pub fn partner(&self, batch: &Batch, is_above: bool) -> usize {
-        if is_above { visit_of(batch).sender } else { visit_of(batch).receiver() }
+        if is_above { visit_of(batch).sender() } else { visit_of(batch).receiver() }
     }
 
     /// Call it when a microbatch's hidden states have been sent across the start of a span. It times their way.
     pub async fn note_sent(&self, batch: &Batch<'_>, at: Place) -> Result<(), TrainError> {
         let (visit, sent) = (visit_of(batch), Instant::now());
         self.advance(batch.context, visit.key(), Some(Leg::Away), true);
+        if visit.is_repeat {
+            return batch.peers.send(visit.receiver(), Address::Arrived(at), Vec::new());
+        }
         batch.peers.receive(visit.receiver(), Address::Arrived(at)).await?;
         self.standing.lock().links.entry(visit.receiver()).or_default().note_arrival(sent, Instant::now());
         if visit.grant() == (Grant { adds: false, passes_gradient: false }) {
@@ -189,7 +214,7 @@ impl Dealing {
             Direction::Forward => {
                 let is_last = visit.span + 1 == self.spans.len();
                 *visit.stage.lock() = if is_last { Stage::TurnedBack } else { Stage::HasInput };
-                batch.peers.send(visit.sender, Address::Arrived(at), Vec::new())
+                batch.peers.send(visit.sender(), Address::Arrived(at), Vec::new())
             }
             Direction::Backward => {
                 *visit.stage.lock() = Stage::TurnedBack;
@@ -201,16 +226,51 @@ impl Dealing {
 
     /// Waits until the gradient may go to the span below. Returns false if that has no use for it.
     pub async fn may_send_gradient(&self, batch: &Batch<'_>) -> Result<bool, TrainError> {
-        let visit = visit_of(batch);
-        if visit.grant().passes_gradient {
-            self.credits.take(batch.context, visit.sender, self.spans[visit.span].layers.start).await?;
+        let visit @ &Visit { run, span, .. } = visit_of(batch);
+        if !visit.grant().passes_gradient {
+            return Ok(false);
         }
-        Ok(visit.grant().passes_gradient)
+        let (first, mut credit) = (visit.sender(), pin!(self.wait_for_credit(span, visit.sender())));
+        let mut search = Search::new(self, run, first);
+        let other = loop {
+            let (found, is_last_try) = tokio::select! {
+                biased;
+                may_send = &mut credit => match may_send || span > 1 {
+                    true => return Ok(may_send),
+                    false => (search.candidate().await?, true),
+                },
+                found = search.quicker(), if span == 1 => (Some(found?), false),
+            };
+            match found {
+                Some((rank, terms)) if search.hand_to(rank, terms).await? => break rank,
+                _ if is_last_try => return Ok(false),
+                _ => {}
+            }
+        };
+        self.request(first, &Request::GivenUp { run: run.number, span: 0, is_from_above: true })?;
+        *visit.sender.lock() = other;
+        // The steward must know of the repeat before this visit ends.
+        tokio::select! {
+            biased;
+            () = self.departure(other) => return Ok(false),
+            is_ready = batch.peers.receive(other, Address::Arrived(self.place(run, span))) => is_ready?,
+        };
+        Ok(self.wait_for_credit(span, other).await)
+    }
+
+    /// Returns false if `rank` is gone. A host that leaves has no time to wait.
+    async fn wait_for_credit(&self, span: usize, rank: usize) -> bool {
+        tokio::select! {
+            biased;
+            () = self.departure(rank) => false,
+            () = self.take_credit(span, rank) => true,
+            () = self.departure(self.peers.rank()) => true,
+        }
     }
 
     /// Call it when the gradient from above has passed this span.
     pub fn note_used(&self, batch: &Batch) -> Result<(), TrainError> {
         let visit = visit_of(batch);
-        self.credits.give(visit.receiver(), self.spans[visit.span].layers.end)
+        self.request(visit.receiver(), &Request::Used { span: visit.span + 1 })
     }
 }

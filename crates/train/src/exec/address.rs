@@ -101,11 +101,12 @@ pub(crate) enum Address {
     HiddenGradients(Place),
     /// The receiver of the hidden states has them.
     Arrived(Place),
-    /// The sender has used so many gradients from the receiver's `layer`, and one more.
-    Credit {
-        layer: usize,
-        number: usize,
-    },
+    /// Part of the share of a host that leaves.
+    Stripe,
+    /// An heir has that.
+    Receipt,
+    /// The steward knows the heirs.
+    Released,
     /// Whatever a replica of whole layers is sent unasked.
     Request {
         number: usize,
@@ -166,7 +167,9 @@ impl Address {
             Self::Bid { at, attempt } => (47, within(at, attempt)),
             Self::Grant(at) => (48, within(at, 0)),
             Self::Overdraft { at, attempt } => (61, within(at, attempt)),
-            Self::Credit { layer, number } => (60, [layer, number, 0]),
+            Self::Stripe => (60, [0; 3]),
+            Self::Receipt => (62, [0; 3]),
+            Self::Released => (63, [0; 3]),
             Self::CarriedSums { part, bucket } => (19, [part, bucket, 0]),
             Self::CarriedLedger { part } => (40, [part, 0, 0]),
             Self::Delivery { number, round } => (41, [number, round, 0]),

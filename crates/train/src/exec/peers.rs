@@ -23,6 +23,8 @@ pub(crate) struct Peers {
     pass: u32,
     /// Tells apart the times that a microbatch is dealt through the layers. It is 0 for what concerns the whole pass.
     run: u32,
+    /// Whether the next span has had the run's hidden states already, from another host.
+    pub is_repeat: bool,
     #[cfg(test)]
     pub tamper: Option<Tamper>,
 }
@@ -37,6 +39,7 @@ impl Peers {
             communicator,
             pass: 0,
             run: 0,
+            is_repeat: false,
             #[cfg(test)]
             tamper: None,
         }
@@ -85,6 +88,9 @@ impl Peers {
 
     /// Queues a message, and returns at once.
     pub fn send(&self, to: usize, address: Address, parts: Vec<Bytes>) -> Result<(), TrainError> {
+        if self.is_repeat && matches!(address, Address::Hidden { .. }) {
+            return Ok(());
+        }
         #[cfg(test)]
         let parts = self.tamper.iter().fold(parts, |mut parts, tamper| {
             tamper(to, address, &mut parts);

@@ -34,10 +34,11 @@ impl Address {
             | Self::Bid { .. }
             | Self::Grant(_)
             | Self::Overdraft { .. }
-            | Self::Credit { .. }
+            | Self::Receipt
+            | Self::Released
             | Self::UpdateResult { .. }
             | Self::SampleSettled { .. } => return Priority::Control,
-            Self::CarriedLedger { .. } => (0, 0),
+            Self::CarriedLedger { .. } | Self::Stripe => (0, 0),
             Self::Weights(edge) => (0, POSITIONS_PER_BUCKET * edge.bucket),
             Self::Hidden(at) => forward(at, 1),
             Self::ShadowWeights { at, .. } => forward(at, POSITIONS_PER_BUCKET + 1),

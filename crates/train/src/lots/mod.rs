@@ -15,6 +15,7 @@ mod carried;
 mod delivery;
 mod finish;
 mod gates;
+mod heirs;
 mod offers;
 mod open;
 mod pace;
@@ -31,6 +32,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use carried::Carried;
 pub(crate) use delivery::deliver;
+pub(crate) use heirs::{Inherited, hand_in};
 pub(crate) use offers::Offers;
 pub(crate) use open::Lot;
 pub use open::OpenLot;

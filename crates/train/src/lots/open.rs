@@ -168,7 +168,11 @@ impl<'a> Lot<'a> {
         Self::new(context, None, Speculation::default(), 0, self.empty.clone())
     }
 
-    /// Takes in those accounts.
+    pub(super) fn no_accounts(&self) -> Accounts {
+        self.empty.clone()
+    }
+
+    /// Takes in the accounts of such a visit.
     pub fn count_visit(&self, visit: &Self) {
         visit.work.lock().in_flight.values().for_each(|accounts| self.work.lock().accounts.merge(accounts));
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_net::collectives::Communicator;
 
+use super::heirs::Stripe;
 use super::{Keeper, Lots, PassKey};
 use crate::accounting::Accounts;
 use crate::dealing::Units;
@@ -32,6 +33,8 @@ pub(crate) struct Share {
     pub routes: Option<Bytes>,
     /// The microbatches that the pass has run more than once, likewise.
     pub replayed: usize,
+    /// Only if it is part of what another host has handed in.
+    pub stripe: Option<Stripe>,
 }
 
 /// A share on its host.
@@ -54,6 +57,7 @@ pub(super) struct Label {
     pub buckets: Vec<usize>,
     pub has_routes: bool,
     pub replayed: usize,
+    stripe: Option<Stripe>,
     speculation: Speculation,
     generations: Vec<u128>,
 }
@@ -100,13 +104,14 @@ impl Lots {
 
 impl Held {
     fn label(&self) -> Label {
-        let Share { key, accounts, sums, routes, replayed } = &*self.share;
+        let Share { key, accounts, sums, routes, replayed, stripe } = &*self.share;
         Label {
             key: *key,
             units: accounts.units.clone(),
             buckets: (0..sums.len()).filter(|&bucket| !sums[bucket].is_empty()).collect(),
             has_routes: routes.is_some(),
             replayed: *replayed,
+            stripe: *stripe,
             speculation: self.speculation,
             generations: self.generations.clone(),
         }
@@ -163,6 +168,9 @@ fn choose(mut offered: Vec<Counted>) -> Vec<Counted> {
         let (best, _) = units.into_iter().max_by_key(|&(_, count)| count).expect("a share has a generation");
         of_pass
             .retain(|it| it.label.generations.contains(&best) || planted(Bug::CountsAShareThatWasReplaced));
+        let stripes = Vec::from_iter(of_pass.iter().filter_map(|it| it.label.stripe));
+        let is_whole = |stripe: Stripe| stripes.iter().filter(|&&it| it == stripe).count() == stripe.count;
+        of_pass.retain(|it| it.label.stripe.is_none_or(is_whole));
         chosen.append(&mut of_pass);
     }
     chosen
@@ -179,6 +187,7 @@ mod tests {
             buckets: Vec::new(),
             has_routes: false,
             replayed: 0,
+            stripe: None,
             speculation: Speculation::default(),
             generations: generations.to_vec(),
         };

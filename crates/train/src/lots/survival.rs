@@ -13,6 +13,7 @@ use trimtab_net::collectives::{Communicator, MeshError, MeshErrorKind};
 
 use super::{OpenLot, PassKey};
 use crate::TrainError;
+use crate::dealing::STEWARD;
 
 /// What a host and its pass tell each other.
 #[derive(Default)]
@@ -21,6 +22,9 @@ pub(super) struct Outages {
     /// The links that have failed, to hosts that are not out.
     pub broken: watch::Sender<Vec<MeshError>>,
     out: watch::Sender<BTreeSet<usize>>,
+    leavers: watch::Sender<BTreeSet<usize>>,
+    /// Both of those together.
+    gone: watch::Sender<BTreeSet<usize>>,
     wound_up: SetOnce<()>,
     /// Whether the steward has said so. Hosts that are quicker to seal their shares then close their links.
     is_complete: AtomicBool,
@@ -51,8 +55,22 @@ impl OpenLot {
     /// The same, and has it go on without these `ranks`. All of its other hosts must be told so too, in any order.
     pub fn leave_out(&self, ranks: &[usize]) {
         self.wind_up();
+        self.0.outages.gone.send_modify(|gone| gone.extend(ranks));
         self.0.outages.broken.send_modify(|broken| broken.retain(|error| !ranks.contains(&error.peer)));
         self.0.outages.out.send_modify(|out| out.extend(ranks));
+    }
+
+    /// Winds it up, and has the hosts of these ranks hand in their shares and end. All of its hosts must be told so. The
+    /// steward stays until it is lost.
+    pub fn hand_in(&self, leavers: &[usize]) {
+        self.wind_up();
+        for ranks in [&self.0.outages.leavers, &self.0.outages.gone] {
+            ranks.send_modify(|ranks| ranks.extend(leavers.iter().filter(|&&rank| rank != STEWARD)));
+        }
+    }
+
+    pub(crate) fn watch_gone(&self) -> watch::Receiver<BTreeSet<usize>> {
+        self.0.outages.gone.subscribe()
     }
 
     pub(crate) fn watch_out(&self) -> watch::Receiver<BTreeSet<usize>> {
@@ -94,6 +112,10 @@ impl<'a> Survival<'a> {
                 }
             }
         }
+    }
+
+    pub(super) fn watch_leavers(&self) -> watch::Receiver<BTreeSet<usize>> {
+        self.open.0.outages.leavers.subscribe()
     }
 
     pub fn is_wound_up(&self) -> bool {

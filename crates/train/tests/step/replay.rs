@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +26,10 @@ enum Fate {
     Killed,
     /// The others are told that it is out, and it goes on.
     Suspected,
+    /// It has a notice, and all the time that it needs.
+    Leaves,
+    /// It has a notice, and is killed after so many further crossings.
+    LeavesLate(usize),
 }
 
 /// It befalls the victim when all hosts together have passed on hidden states or their gradients so many times.
@@ -91,6 +96,7 @@ impl<'a> Pool<'a> {
     /// Begins the first step, and plays the leader. Each host hears of each loss at a time of its own.
     async fn lose(&mut self, losses: &[Loss], seed: u64) {
         let (cluster, open, crossings) = self.start().await;
+        // Each rank that is out, or else has a notice.
         let (out, heard) = (&watch::Sender::new(BTreeSet::new()), &AtomicUsize::new(0));
         let take_part = async |(rank, (mut trainer, open)): (usize, (Trainer, OpenLot))| {
             let fate = async {
@@ -98,10 +104,16 @@ impl<'a> Pool<'a> {
                     return std::future::pending().await;
                 };
                 drop(crossings.clone().wait_for(|&count| count >= loss.crossings).await);
-                if loss.fate == Fate::Suspected {
-                    out.send_modify(|out| _ = out.insert(rank));
-                    std::future::pending().await
+                match loss.fate {
+                    Fate::Killed => return,
+                    Fate::Suspected => out.send_modify(|out| _ = out.insert((rank, true))),
+                    Fate::Leaves | Fate::LeavesLate(_) => {
+                        out.send_modify(|out| _ = out.insert((rank, false)))
+                    }
                 }
+                let end =
+                    if let Fate::LeavesLate(more) = loss.fate { loss.crossings + more } else { usize::MAX };
+                drop(crossings.clone().wait_for(|&count| count >= end).await);
             };
             let hear = async {
                 let mut news = out.subscribe();
@@ -109,12 +121,13 @@ impl<'a> Pool<'a> {
                     for _ in 0..Random::new(seed, "delay").bits(heard.fetch_add(1, Relaxed) as u64) % 40 {
                         tokio::task::yield_now().await;
                     }
-                    let ranks =
-                        Vec::from_iter(news.borrow_and_update().iter().copied().filter(|&it| it != rank));
+                    let (out, leavers): (Vec<_>, Vec<_>) =
+                        news.borrow_and_update().iter().copied().partition(|it| it.1);
                     if !open.is_open() {
                         break;
                     }
-                    open.leave_out(&ranks);
+                    open.hand_in(&Vec::from_iter(leavers.iter().map(|it| it.0)));
+                    open.leave_out(&Vec::from_iter(out.iter().map(|it| it.0).filter(|&it| it != rank)));
                 }
             };
             tokio::select! {
@@ -124,7 +137,7 @@ impl<'a> Pool<'a> {
                 outcome = trainer.step() => assert!(matches!(outcome, Ok(_) | Err(TrainError::Mesh(_))), "{:?}", outcome.err()),
             }
             drop(trainer);
-            out.send_modify(|out| _ = out.insert(rank));
+            out.send_modify(|out| _ = out.insert((rank, true)));
         };
         let all = join_all(cluster.trainers.into_iter().zip(open).enumerate().map(take_part));
         tokio::time::timeout(Duration::from_secs(600), all).await.expect("the pass has hung");
@@ -132,8 +145,9 @@ impl<'a> Pool<'a> {
 
     /// Returns the step's digest, and whether this generation has computed nothing of it.
     async fn finish(&mut self) -> (String, bool) {
-        let digest = self.start().await.0.step().await.unwrap().digest();
-        (digest, self.count(|address| matches!(address, Address::Dispatch(..))) == 0)
+        let mut saved = self.start().await.0.step().await.unwrap();
+        saved.record.inherited_load.clear();
+        (saved.digest(), self.count(|address| matches!(address, Address::Dispatch(..))) == 0)
     }
 
     fn count(&self, is_it: impl Fn(Address) -> bool) -> usize {
@@ -175,7 +189,8 @@ async fn random_jobs_keep_their_digest_whichever_hosts_are_lost_or_suspected_and
         let loss = |index| Loss {
             victim: draw(30 + index, pool.lots.len()),
             crossings: 1 + draw(40 + index, crossings),
-            fate: [Fate::Killed, Fate::Suspected][draw(50 + index, 2)],
+            fate: [Fate::Killed, Fate::Suspected, Fate::Leaves, Fate::LeavesLate(draw(60 + index, 9))]
+                [draw(50 + index, 4)],
         };
         let losses = Vec::from_iter((0..=draw(22, 3) as u64).map(loss));
         println!("seed {seed}: {keys:?} on {} hosts with {losses:?}", pool.lots.len());
@@ -196,16 +211,9 @@ async fn a_loss_costs_only_that_hosts_microbatches_and_none_goes_back_below_its_
     for (span, fate) in (0..replicas.len()).flat_map(|span| [(span, Fate::Killed), (span, Fate::Suspected)]) {
         let (mut pool, victim) = (Pool::new(&fixture, 12, 0), replicas[span][replicas[span].len() / 2]);
         pool.lose(&[Loss { victim, crossings: 4 * microbatches, fate }], 0).await;
-        let taken = pool
-            .sent
-            .lock()
-            .iter()
-            .filter(|it| it.0 == victim && matches!(it.1, Address::Bid { .. }))
-            .count();
         let runs = pool.count(|address| matches!(address, Address::Grant(at) if at.layer == 0));
         let returns =
             pool.count(|address| matches!(address, Address::HiddenGradients(at, ..) if at.layer == 1));
-        println!("span {span} of {replicas:?}: {runs} runs, {returns} returns, {taken} bids");
         assert!(microbatches < runs && runs < 2 * microbatches, "{runs} runs in span {span}");
         assert!(replicas[0].contains(&victim) || returns <= microbatches, "{returns} in span {span}");
         assert_eq!(pool.finish().await, (oracle.clone(), true), "{fate:?} in span {span}");
@@ -222,4 +230,61 @@ async fn without_its_steward_or_a_layers_last_replica_the_step_begins_again() {
         pool.lose(&Vec::from_iter(victims.iter().map(loss)), 0).await;
         assert_eq!(pool.finish().await, (oracle.clone(), false));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_with_a_notice_costs_only_what_it_holds_unless_one_of_its_heirs_is_lost() {
+    let fixture = fixture(&["model.layers=3", "parallelism.microbatches_in_flight=2", REROUTE]);
+    let (oracle, microbatches) = (oracle(&fixture).await, fixture.job.batch_layout().microbatches);
+    let leaver = Loss { victim: 4, crossings: 4 * microbatches, fate: Fate::Leaves };
+    let heir = Loss { victim: 7, crossings: 5 * microbatches, fate: Fate::Killed };
+    for (losses, is_heir_lost_later) in [(&[leaver][..], false), (&[leaver], true), (&[leaver, heir], false)]
+    {
+        let mut pool = Pool::new(&fixture, 12, 0);
+        pool.lose(losses, 0).await;
+        let runs = pool.count(|address| matches!(address, Address::Grant(at) if at.layer == 0));
+        assert!(pool.sent.lock().contains(&(heir.victim, Address::Receipt)));
+        assert_eq!(runs <= microbatches + 2, losses.len() == 1, "{runs} runs");
+        if is_heir_lost_later {
+            pool.lots[heir.victim] = no_lots();
+        }
+        assert_eq!(pool.finish().await, (oracle.clone(), !is_heir_lost_later));
+    }
+}
+
+/// The head's hosts stand still until the first span has the whole step, and then one of its replicas does, for a minute.
+#[tokio::test(start_paused = true)]
+async fn others_repeat_the_first_visits_of_a_replica_that_stands_still() {
+    let keys = ["model.layers=3", "tokens_per_step=2304", "parallelism.microbatches_in_flight=96"];
+    let fixture =
+        fixture(&[&keys[..], &["parallelism.partition_tokens=24", "balance.capacity_factor=inf"]].concat());
+    let mut pool = Pool::new(&fixture, 12, 0);
+    let ((mut cluster, ..), began) = (pool.start().await, tokio::time::Instant::now());
+    let of_the_slow =
+        |is_it: fn(Address) -> bool| pool.sent.lock().iter().filter(|it| it.0 == 1 && is_it(it.1)).count();
+    let step = async |trainer: &mut Trainer| {
+        let (rank, mut step) = (trainer.context.rank, Box::pin(trainer.step()));
+        let stands_still = std::future::poll_fn(|_| {
+            if rank >= 9 && pool.count(|it| matches!(it, Address::Hidden(..))) > 0 {
+                Poll::Ready(())
+            } else {
+                Poll::Pending
+            }
+        });
+        tokio::select! {
+            biased;
+            () = tokio::time::sleep_until(began + Duration::from_secs(10)), if rank == 1 => {}
+            () = stands_still => {}
+            output = &mut step => return output.unwrap(),
+        }
+        tokio::time::sleep_until(began + Duration::from_secs(if rank == 1 { 80 } else { 20 })).await;
+        step.await.unwrap()
+    };
+    let outputs = join_all(cluster.trainers.iter_mut().map(step)).await;
+    let [forward, backward] = [
+        of_the_slow(|it| matches!(it, Address::Hidden(..))),
+        of_the_slow(|it| matches!(it, Address::OutputGradients(..))),
+    ];
+    assert!(backward <= 12 && forward > 12, "{forward} and {backward}");
+    assert_eq!(cluster.save(outputs).unwrap().digest(), oracle(&fixture).await);
 }

@@ -1,0 +1,118 @@
+//! How a host that has a notice hands in its share, so that only the microbatches in its hands run again.
+//!
+//! One link is too slow for a layer's sums within a notice, so they are cut into *stripes* for a few *heirs*. Each keeps its
+//! stripe as a share of its own.
+//!
+//! Invariant: stripes count only if the steward has heard that all of them arrived, and only for as long as all heirs are there.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use trimtab_job::placement::Bucket;
+
+use super::{PassKey, Share, Survival};
+use crate::TrainError;
+use crate::accounting::Accounts;
+use crate::batch::Batch;
+use crate::dealing::Dealing;
+use crate::error::garbled;
+use crate::exec::{Address, decode, encode};
+use crate::replicas::PackedSum;
+use crate::spare::Held;
+
+/// The median pair of hosts carries about a quarter of what one host's link does.
+const HEIRS_MAX: usize = 4;
+
+/// Says that a share is one of so many, of which none may count without the others.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stripe {
+    /// The generation, the pass and the rank of the host that has left.
+    pub origin: (u128, u64, usize),
+    pub count: usize,
+}
+
+/// The stripes that have come to this host, by the rank that has sent each, with their memory.
+#[derive(Default)]
+pub(crate) struct Inherited(Mutex<Vec<(usize, Share, Held)>>);
+
+impl Inherited {
+    /// Takes in what leavers send. It ends only with an error.
+    pub async fn receive(&self, batch: &Batch<'_>, survival: &Survival<'_>, key: PassKey) -> TrainError {
+        let (mut leavers, mut known, mut waits) =
+            (survival.watch_leavers(), BTreeSet::new(), FuturesUnordered::new());
+        known.insert(batch.context.rank);
+        loop {
+            let new =
+                Vec::from_iter(leavers.borrow_and_update().iter().copied().filter(|&it| known.insert(it)));
+            waits.extend(new.into_iter().map(|from| self.receive_from(batch, from, key).boxed()));
+            tokio::select! {
+                biased;
+                Some(outcome) = waits.next() => if let Err(error) = batch.peers.unless_out(outcome) {
+                    return error;
+                },
+                _ = leavers.changed() => {}
+            }
+        }
+    }
+
+    async fn receive_from(&self, batch: &Batch<'_>, from: usize, key: PassKey) -> Result<(), TrainError> {
+        let Batch { context, peers, .. } = batch;
+        let message = peers.receive(from, Address::Stripe).await?;
+        let (head, packed) = message.split_first().ok_or_else(|| garbled(from))?;
+        let (stripe, accounts): (Stripe, Accounts) = decode(from, head)?;
+        let mut sums = Vec::from_iter(context.chunks.buckets().map(|_| Vec::new()));
+        for sum in PackedSum::from_message(from, packed)? {
+            let is_of = |&bucket: &Bucket| context.chunks.of_bucket(bucket).contains(&sum.chunk);
+            sums[context.chunks.buckets().find(is_of).ok_or_else(|| garbled(from))?.index()].push(sum);
+        }
+        let memory = context.spare.hold([packed.iter().map(|part| part.len() as u64).sum(), 0]);
+        let share = Share { key, accounts, sums, routes: None, replayed: 0, stripe: Some(stripe) };
+        self.0.lock().push((from, share, memory));
+        peers.send(from, Address::Receipt, Vec::new())
+    }
+
+    /// Those of the ranks that the steward counts as `handed_in`.
+    pub fn into_shares(self, handed_in: &[usize]) -> impl Iterator<Item = Share> {
+        self.0
+            .into_inner()
+            .into_iter()
+            .filter(|(from, ..)| handed_in.contains(from))
+            .map(|(_, share, _)| share)
+    }
+}
+
+/// Sends this host's share to its heirs, and waits until the steward knows.
+pub(crate) async fn hand_in(
+    batch: &Batch<'_>,
+    dealing: &Dealing,
+    accounts: &Accounts,
+    sums: &[Vec<PackedSum>],
+) -> Result<(), TrainError> {
+    let Batch { context, peers, lot, .. } = batch;
+    // Late layers hold the fewest microbatches, and so have the most memory.
+    let line = context.placement.parallelism.groups[0].iter().rev().map(|&rank| rank as usize);
+    let staying = Vec::from_iter(line.filter(|&rank| !dealing.is_gone(rank)));
+    let late = &staying[..staying.len().div_ceil(2)];
+    let count = HEIRS_MAX.min(late.len());
+    let heirs =
+        Vec::from_iter(late.iter().copied().cycle().skip(count * context.rank % late.len()).take(count));
+    let generation = context.keeper.as_ref().expect("its pass is open").generation;
+    let stripe = Stripe { origin: (generation, peers.pass(), context.rank), count };
+    for (place, &heir) in heirs.iter().enumerate() {
+        // A host's load is what it has computed itself.
+        let accounts =
+            if place == 0 { Accounts { loads: Vec::new(), ..accounts.clone() } } else { lot.no_accounts() };
+        let packed = PackedSum::to_message(sums.iter().flatten().skip(place).step_by(count));
+        peers.send(
+            heir,
+            Address::Stripe,
+            [encode(&(stripe, accounts))].into_iter().chain(packed).collect(),
+        )?;
+    }
+    try_join_all(heirs.iter().map(|&heir| peers.receive(heir, Address::Receipt))).await?;
+    dealing.report_heirs(heirs).await
+}
