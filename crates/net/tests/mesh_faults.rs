@@ -309,3 +309,29 @@ async fn communicators_run_over_tcp_from_threads_that_have_no_runtime() {
         }
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tolerant_member_loses_links_singly_and_hears_nothing_from_one_that_it_has_excluded() {
+    let hosts = Hosts::listening(InMemory::default(), &["a", "b", "c", "d"]).await;
+    let mut members = Vec::from_iter((0..4).map(|rank| hosts.join(rank).communicator(0)));
+    assert_eq!(join_all(members.iter().cloned().map(count)).await, [Ok(4); 4]);
+    let (member, tag) = (members[0].clone(), Tag { sequence: 0, kind: 0, indices: [0; 3] });
+    member.set_tolerant(true);
+    members.pop();
+    assert_eq!(member.receive(3, tag).await, error(3, MeshErrorKind::Closed));
+    let outages = member.outages(&[]).await;
+    assert_eq!(outages, [MeshError { peer: 3, kind: MeshErrorKind::Closed }]);
+    assert!(timeout(seconds(60), member.exclusion(3)).await.is_err());
+
+    [2, 3].into_iter().for_each(|peer| member.exclude(peer));
+    member.exclusion(3).await;
+    assert_eq!(member.outages(&outages).await, []);
+    members[1..].iter().for_each(|other| other.send(0, tag, Vec::new()).unwrap());
+    sleep(seconds(1)).await;
+    assert_eq!(member.receive(1, tag).await, Ok(Vec::new()));
+    assert_eq!(member.receive(2, tag).await, error(2, MeshErrorKind::Closed));
+    assert_eq!(members[2].receive(0, tag).await, error(0, MeshErrorKind::Closed));
+
+    member.set_tolerant(false);
+    assert_eq!(member.send(1, tag, Vec::new()), error(2, MeshErrorKind::Closed));
+}

@@ -235,3 +235,71 @@ impl Ledger {
         self.runs_begun as usize - self.microbatches.iter().filter(|it| it.has_begun).count()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Two spans on the ranks 1 and 2, and 3 and 4. Each has room for two runs.
+    fn ledger(microbatches: usize) -> Ledger {
+        let span = |ranks: [usize; 2]| ranks.map(|rank| Replica { rank, share: 0.5, room: 2 }).to_vec();
+        Ledger::new(vec![span([1, 2]), span([3, 4])], [microbatches, 4], |_, _| false)
+    }
+
+    /// Takes a run through these ranks and back, and returns where it adds.
+    fn pass(ledger: &mut Ledger, run: Run, ranks: [usize; 2]) -> [bool; 2] {
+        let adds = [0, 1].map(|span| ledger.grant(run, span, ranks[span], false).unwrap().adds);
+        [1, 0].into_iter().for_each(|span| ledger.end(run, span, ranks[span], true));
+        adds
+    }
+
+    #[test]
+    fn a_microbatch_runs_again_only_after_its_last_visit_has_ended_and_a_late_one_is_refused() {
+        let mut ledger = ledger(2);
+        let [first, second] = [(); 2].map(|()| ledger.begin().unwrap());
+        [first, second].into_iter().for_each(|run| _ = ledger.grant(run, 0, 1, false));
+        ledger.grant(first, 1, 3, false).unwrap();
+        assert!(ledger.leave_out(1, None));
+        let again = ledger.begin().unwrap();
+        assert_eq!((again.microbatch, ledger.begin()), (1, None));
+        assert_eq!((ledger.grant(second, 1, 4, false), ledger.grant(again, 0, 1, false)), (None, None));
+        assert_eq!(pass(&mut ledger, again, [2, 4]), [true, true]);
+
+        ledger.end(first, 1, 3, true);
+        let again = ledger.begin().unwrap();
+        assert_eq!(pass(&mut ledger, again, [2, 4]), [true, false]);
+        assert!(ledger.is_complete() && !ledger.leave_out(2, None));
+    }
+
+    #[test]
+    fn a_run_that_was_broken_off_goes_before_replays_and_beyond_the_window_and_may_overdraw() {
+        let mut ledger = ledger(9);
+        let ended = ledger.begin().unwrap();
+        pass(&mut ledger, ended, [1, 3]);
+        let mut runs = Vec::new();
+        while let Some(run) = ledger.begin() {
+            ledger.grant(run, 0, if run.microbatch == 1 { 1 } else { 2 }, false).unwrap();
+            runs.push(run);
+        }
+        assert!(runs.len() == 4 && ledger.leave_out(1, None));
+        let again = ledger.begin().unwrap();
+        assert_eq!((again.microbatch, ledger.begin()), (1, None));
+        assert!(ledger.may_overdraw(again) && !ledger.may_overdraw(runs[1]));
+    }
+
+    #[test]
+    fn sums_that_were_handed_in_count_until_an_heir_is_out() {
+        for heir_is_out_first in [false, true] {
+            let mut ledger = ledger(1);
+            let run = ledger.begin().unwrap();
+            pass(&mut ledger, run, [1, 3]);
+            if heir_is_out_first {
+                ledger.leave_out(4, None);
+            }
+            ledger.leave_out(1, Some(vec![3, 4]));
+            assert_eq!(ledger.is_complete(), !heir_is_out_first);
+            ledger.leave_out(4, None);
+            assert!(ledger.handed_in().is_empty() && !ledger.has_all(0) && ledger.has_all(1));
+        }
+    }
+}

@@ -128,7 +128,12 @@ impl<'a> Survival<'a> {
 
     /// Leaves the mesh once the others have all that this host has sent, and returns the error that the step ends with.
     pub async fn leave(&self) -> TrainError {
-        self.communicator.close().await;
+        // A link that is still being opened, to a host that has left, ends only when that is out.
+        tokio::select! {
+            biased;
+            () = self.communicator.close() => {}
+            _ = self.follow() => {}
+        }
         let peer = self.open.0.outages.out.borrow().first().copied().unwrap_or(self.communicator.rank());
         MeshError { peer, kind: MeshErrorKind::Closed }.into()
     }
