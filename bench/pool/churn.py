@@ -7,6 +7,7 @@
   kill:G     Every G step times a host is killed and its disk is removed. An empty one joins up to G later.
   spare:G    The same, but two replacements have joined beforehand and are idle.
   term:G     As kill, but the host gets SIGTERM first, and is killed when --notice has run out.
+  mixed:G    As term and as kill in turn.
   drain:G    As term, but the notice is `trimtab drain`.
   leader:G   Every G step times the leading server is killed, and started again. This needs `etcd` on PATH.
   quarter:S  A random quarter of the hosts is drained, and destroyed S seconds later. 0 gives no notice.
@@ -48,7 +49,7 @@ WARM_STEPS = 2
 BURSTS = ("quarter", "zone", "all")
 SCENARIO = re.compile(
     r"clean(:0:[1-9]\d*)?"
-    r"|(kill|spare|term|drain|leader)(:(?=[0.]*[1-9])\d*\.?\d+){1,2}"
+    r"|(kill|spare|term|mixed|drain|leader)(:(?=[0.]*[1-9])\d*\.?\d+){1,2}"
     r"|(quarter|zone|all):\d+"
 )
 SCENARIOS = (
@@ -105,7 +106,7 @@ def steady_faults(
     """Yields each action with its time. A victim is drawn when its turn comes."""
     rng = random.Random(args.seed)
 
-    def give_notice(victim: list[str]) -> None:
+    def give_notice(victim: list[str], kind: str) -> None:
         victim.append(pool.without_notice.pop(rng.randrange(len(pool.without_notice))))
         if kind == "term":
             os.kill(pool.processes[victim[0]].pid, signal.SIGTERM)
@@ -123,8 +124,9 @@ def steady_faults(
             yield at, pool.restart_leader
             continue
         victim: list[str] = []
-        yield at, partial(give_notice, victim)
-        yield at + (args.notice if kind in ("term", "drain") else 0), partial(destroy, victim)
+        own_kind = ("term", "kill")[earlier % 2] if kind == "mixed" else kind
+        yield at, partial(give_notice, victim, own_kind)
+        yield at + (args.notice if own_kind in ("term", "drain") else 0), partial(destroy, victim)
         yield at + rng.uniform(0, gap_seconds), pool.join
 
 
@@ -149,7 +151,8 @@ def lose_many(pool: Pool, kind: str, notice_seconds: float, rng: random.Random) 
 def start_job(pool: Pool, args: argparse.Namespace) -> float:
     """Returns when the last of its warm-up steps was saved."""
     file = pool.dir / "job.toml"
-    file.write_text(JOB.format(name=JOB_NAME, experts=EXPERTS_PER_HOST * args.hosts, **vars(args)))
+    values = vars(args) | {"hosts": args.hosts + args.steward, "experts": EXPERTS_PER_HOST * args.hosts}
+    file.write_text(JOB.format(name=JOB_NAME, **values))
     trimtab("submit", file, "--no-wait", *(f"--set={pair}" for pair in args.set), env=pool.env)
     if not pool.wait(time.time() + 600, lambda: len(pool.steps()) >= WARM_STEPS):
         sys.exit(f"The job did not start: {pool.ask('queue')}")
@@ -224,6 +227,7 @@ def run(name: str, clean: Outcome | None, args: argparse.Namespace) -> Outcome:
         hosts=args.hosts,
         stable=args.stable,
         spot=args.spot,
+        steward=args.steward,
         zones=kind == "zone",
         servers=2 if kind == "leader" else 1,
         memory_mib=args.memory_mib,
@@ -280,6 +284,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--stable", type=int, default=0, help="further hosts that only keep copies, and are never lost")
     add("--spot", action="store_true", help="with --stable, start the hosts that train with --spot")
     add("--tokens", type=int, default=tokens, help="tokens a step; the default takes about 10 s")
+    add("--steward", action="store_true", help="with --spot, the first stable host trains too")
     add("--window", type=float, default=24, help="step times that a scenario lasts")
     add("--gap-min", type=float, default=0, help="the fewest seconds between two single faults")
     add("--notice", type=float, default=30, help="seconds from a single host's notice to its end")

@@ -38,6 +38,7 @@ class Layout:
     servers: int
     memory_mib: int
     copies: int
+    steward: bool = False
 
 
 @dataclass
@@ -101,7 +102,8 @@ class Pool:
         for _ in range(layout.hosts + spares):
             self.join()
         for n in range(layout.stable):
-            self.start_host(f"k{n}", f"k{n}" if layout.spot else "stable", "--storage-only")
+            flags = [] if layout.steward and n == 0 else ["--storage-only"]
+            self.start_host(f"k{n}", f"k{n}" if layout.spot else "stable", *flags)
         self.wait(time.time() + 60, lambda: len(self.ask("hosts")) == self.joined + layout.stable)
 
     def start(self, role: str, name: str, *flags: str) -> None:
