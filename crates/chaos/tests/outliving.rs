@@ -13,6 +13,9 @@ const HOSTS: usize = 11;
 const SPOT_HOSTS: usize = 8;
 const MICROBATCHES: u64 = 24;
 const STEPS: u64 = 6;
+/// With this, the pass is still under way when a frozen host is given up.
+const OUTLASTS_A_TIMEOUT_MS: u64 = 700;
+const NOTICE_MS: u64 = 4000;
 
 #[derive(Debug)]
 struct Run {
@@ -24,15 +27,22 @@ struct Run {
 
 /// Calls `disturb` as step 4 begins.
 fn run(seed: u64, disturb: impl FnOnce(&mut Scripted<'_>)) -> Run {
+    run_at(seed, 100, disturb)
+}
+
+/// A step takes about ten times `phase_ms_max`.
+fn run_at(seed: u64, phase_ms_max: u64, disturb: impl FnOnce(&mut Scripted<'_>)) -> Run {
     let mut scenario =
         Scenario { hosts_wanted: HOSTS, spot_hosts: SPOT_HOSTS, ..Scenario::clean(LONG_LINE_VARIANT) };
     (scenario.layout.host_count, scenario.layout.copies, scenario.layout.server_count) = (HOSTS, 2, 2);
-    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (100, 4);
+    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (phase_ms_max, 4);
     let mut outcome = None;
     Simulator::new().unwrap().run_script(seed, &scenario, &["min_hosts=6"], |cluster: &mut Scripted<'_>| {
         cluster.answers_while_computing = true;
         cluster.poll_until("step 4 begins", 1, |it| it.newest_step_begun() == 4);
         disturb(cluster);
+        cluster.poll_until("step 4 is saved", 100, |it| it.committed_step() >= Some(4));
+        cluster.weather.phase_ms_max = 10;
         let seen = |cluster: &Scripted<'_>| {
             let history = cluster.recorder().history();
             let records = history.iter().flat_map(|it| it.seen.records()).filter(|it| it.step <= STEPS);
@@ -55,12 +65,11 @@ fn clean_digests() -> Vec<String> {
     digests
 }
 
-/// A spot host with experts. The head has only one replica, and so cannot do without it.
+/// Any spot host but the last by name. That is the head's only replica, so no pass can do without it.
 fn victim(cluster: &Scripted<'_>, seed: u64) -> Node {
-    let (step, layout) = (cluster.recorder().newest().unwrap(), cluster.layout());
-    let has_experts = |&host: &Node| step.layers.iter().any(|layer| layer.host_load[&layout.name(host)] > 0);
-    let hosts = Vec::from_iter(cluster.spot_hosts().filter(has_experts));
-    hosts[seed as usize % hosts.len()]
+    let mut hosts = Vec::from_iter(cluster.spot_hosts());
+    hosts.sort_by_key(|&host| cluster.layout().name(host));
+    hosts[seed as usize % (hosts.len() - 1)]
 }
 
 /// Strikes in the middle of the pass, when the step before is saved.
@@ -87,7 +96,7 @@ fn a_pass_goes_on_without_a_host_that_is_killed_or_frozen() {
     let clean = clean_digests();
     (0..6u64).into_par_iter().for_each(|seed| {
         let disruption = [Disruption::Kill, Disruption::Freeze, Disruption::CutPower][seed as usize % 3];
-        let outcome = run(seed, |cluster| _ = strike(cluster, seed, disruption));
+        let outcome = run_at(seed, OUTLASTS_A_TIMEOUT_MS, |cluster| _ = strike(cluster, seed, disruption));
         assert_eq!((&outcome.digests, outcome.survivals), (&clean, Survivals { finished: 1, completed: 0 }));
         assert!(outcome.recomputed < MICROBATCHES, "seed {seed}: {outcome:?}");
     });
@@ -97,7 +106,7 @@ fn a_pass_goes_on_without_a_host_that_is_killed_or_frozen() {
 fn it_outlives_a_second_loss_a_host_that_wakes_and_a_change_of_leader() {
     let clean = clean_digests();
     (0..6u64).into_par_iter().for_each(|seed| {
-        let outcome = run(seed, |cluster| {
+        let outcome = run_at(seed, 2 * OUTLASTS_A_TIMEOUT_MS, |cluster| {
             let (leader, second) = (cluster.leader(), victim(cluster, seed + 4));
             let first = strike(cluster, seed, Disruption::Freeze);
             match seed % 3 {
@@ -126,6 +135,29 @@ fn a_host_that_is_lost_before_the_commit_costs_only_its_own_share() {
 }
 
 #[test]
+fn a_host_with_a_notice_hands_in_its_sums_and_goes_long_before_the_step_ends() {
+    let clean = clean_digests();
+    (0..4u64).into_par_iter().for_each(|seed| {
+        let recomputed = [NOTICE_MS, 0].map(|notice_ms| {
+            let outcome = run_at(seed, 1500, |cluster| {
+                cluster.wait(8000);
+                let leavers = &[seed, seed + 3].map(|it| victim(cluster, it))[..1 + seed as usize % 2];
+                leavers.iter().for_each(|&host| assert!(cluster.take_back(host, notice_ms)));
+                cluster.wait(NOTICE_MS);
+                let is_let_go = cluster.take_hosts_let_go().len() == leavers.len();
+                assert!(is_let_go == (notice_ms > 0) && cluster.committed_step() == Some(3), "seed {seed}");
+            });
+            assert_eq!(
+                (&outcome.digests, outcome.survivals),
+                (&clean, Survivals { finished: 1, completed: 0 })
+            );
+            outcome.recomputed
+        });
+        assert!(recomputed[0] < recomputed[1], "seed {seed}: {recomputed:?}");
+    });
+}
+
+#[test]
 fn seeds_with_losses_in_their_steps_pass_and_most_outlive_some() {
     let simulator = Simulator::new().unwrap();
     let has_outlived = |&seed: &u64| {
@@ -139,7 +171,19 @@ fn seeds_with_losses_in_their_steps_pass_and_most_outlive_some() {
 #[test]
 fn sums_that_count_twice_are_caught_by_the_digest_and_wrong_lists_save_nothing() {
     let clean = clean_digests();
-    let lose_a_host = || run(1, |cluster| _ = strike(cluster, 1, Disruption::Kill));
+    let lose_a_host = || {
+        run(1, |cluster| {
+            cluster.poll_until("step 3 is saved", 1, |it| it.committed_step() == Some(3));
+            cluster.wait(900);
+            let host = victim(cluster, 1);
+            cluster.disrupt(&[host], Disruption::Kill);
+        })
+    };
+    assert!((1..MICROBATCHES).contains(&lose_a_host().recomputed));
+    let lose_it_before_the_commit = || run(0, |cluster| strike_before_the_commit(cluster, 0)).recomputed;
+    let needed = lose_it_before_the_commit();
+    plant(Some(Bug::LotFreedByTheUpdate));
+    assert!(lose_it_before_the_commit() > needed);
     plant(Some(Bug::LotCountedTwice));
     assert_ne!(lose_a_host().digests, clean);
     for bug in [Bug::ReplayAddsEverywhere, Bug::LostSumsStillCount] {

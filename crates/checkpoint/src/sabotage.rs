@@ -29,8 +29,6 @@ pub enum Bug {
     LotPartlyAdded,
     /// A step's lots are freed by its update, before that has a copy.
     LotFreedByTheUpdate,
-    /// The share of a host that was away counts beside the work that has replaced it.
-    CountsAShareThatWasReplaced,
     /// A delivery copies the sums without waiting for all of its microbatches to have added to them.
     LotCopiedUnaligned,
     /// A delivery copies sums that have already left for their owners.

@@ -84,7 +84,7 @@ pub(crate) struct Live {
     pub involved: Vec<HostId>,
     /// The hosts on which it goes on with each file of an earlier generation, if this leader has started it.
     pub log_holders: BTreeMap<FileId, BTreeSet<HostId>>,
-    /// Rank 0 of the latest generation that this leader has started, if that has whole layers. No pass goes on without it.
+    /// Rank 0 of its latest generation, if that has whole layers. No pass goes on without it.
     pub steward: Option<HostId>,
     /// Whether a generation is running that has saved nothing yet.
     pub awaits_first_step: bool,

@@ -136,7 +136,16 @@ impl Generations {
             Order::HandIn(id, first, others) => {
                 let Work { reporter, lot, .. } = self.current(&id)?;
                 let leavers = BTreeMap::from_iter(others.into_iter().chain([first]));
-                let group = own_group(reporter.assignment.get()?);
+                let role = &reporter.assignment.get()?.role;
+                if role.placement.parallelism.has_whole_layers() {
+                    let earlier = host.winding_up.lock();
+                    let (role, lot) = earlier.as_ref().map_or((role, lot), |it| (&it.role, &it.control));
+                    let ranks =
+                        (0..role.members.len()).filter(|&it| leavers.contains_key(&role.members[it].id));
+                    lot.open.hand_in(&Vec::from_iter(ranks));
+                    return Some(());
+                }
+                let group = own_group(role);
                 let time_left = group.filter_map(|peer| leavers.get(&peer.id)).min()?;
                 lot.open.hand_in_before(Instant::now() + *time_left);
             }

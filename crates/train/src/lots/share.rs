@@ -10,7 +10,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_net::collectives::Communicator;
 
 use super::heirs::Stripe;
@@ -166,8 +165,7 @@ fn choose(mut offered: Vec<Counted>) -> Vec<Counted> {
             generations.iter().for_each(|&it| *units.entry(it).or_default() += count);
         }
         let (best, _) = units.into_iter().max_by_key(|&(_, count)| count).expect("a share has a generation");
-        of_pass
-            .retain(|it| it.label.generations.contains(&best) || planted(Bug::CountsAShareThatWasReplaced));
+        of_pass.retain(|it| it.label.generations.contains(&best));
         let stripes = Vec::from_iter(of_pass.iter().filter_map(|it| it.label.stripe));
         let is_whole = |stripe: Stripe| stripes.iter().filter(|&&it| it == stripe).count() == stripe.count;
         of_pass.retain(|it| it.label.stripe.is_none_or(is_whole));

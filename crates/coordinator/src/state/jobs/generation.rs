@@ -83,6 +83,7 @@ pub(super) struct Roster {
     /// The session of every host that computes or keeps copies.
     pub sessions: BTreeMap<HostId, u64>,
     pub manifest_holders: Vec<HostId>,
+    pub has_whole_layers: bool,
 }
 
 /// A generation that has fenced off the older ones, with its hosts as they were when it was planned.
@@ -284,12 +285,10 @@ impl State {
         let how = if prepared.is_some() { "handed over" } else { "starting" };
         tracing::info!(job = %id.job, generation = id.number, hosts = members.len(), "{how} after step {saved_step}");
         let manifest_holders = copyset.iter().map(|peer| peer.id.clone()).collect();
-        let roster = Roster { id, mesh_id: *mesh_id, members, sessions, manifest_holders };
+        let has_whole_layers = assignments[0].placement.parallelism.has_whole_layers();
+        let roster = Roster { id, mesh_id: *mesh_id, members, sessions, manifest_holders, has_whole_layers };
         let generation = Generation { saved_at, ..self.watch_generation(roster, is_self_test) };
-        let live = &mut self.job(&generation.id.job).live;
-        live.log_holders = log_holders_by_file(&assignments);
-        live.steward =
-            assignments[0].placement.parallelism.has_whole_layers().then(|| generation.members[0].clone());
+        self.job(&generation.id.job).live.log_holders = log_holders_by_file(&assignments);
         let chunks = assignments[0].placement.chunks_by_owner();
         for ((member, assignment), owned_chunks) in generation.members.iter().zip(assignments).zip(chunks) {
             let last_rank =
@@ -303,7 +302,7 @@ impl State {
 
     /// Makes this the job's running generation. Its members must be connected, and be the job's grant.
     pub(super) fn watch_generation(&mut self, roster: Roster, is_self_test: bool) -> Generation {
-        let Roster { id, mesh_id, members, sessions, manifest_holders } = roster;
+        let Roster { id, mesh_id, members, sessions, manifest_holders, has_whole_layers } = roster;
         self.change_register(Change::RunBegins { job: &id.job, mesh_id, manifest_holders });
         // Room for one prepared step, and for each host to say that it serves and to report one fault.
         let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
@@ -319,6 +318,7 @@ impl State {
         let machines = members.iter().cloned().zip(shapes.iter().map(|shape| shape.machine));
         live.health.begin_generation(machines.collect(), saved_by == id.number);
         (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), saved_by != id.number);
+        live.steward = has_whole_layers.then(|| members[0].clone());
         live.wind_down =
             if is_self_test { WindDown::default() } else { WindDown::of(id.clone(), members[0].clone()) };
         Generation {

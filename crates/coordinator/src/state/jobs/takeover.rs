@@ -127,6 +127,7 @@ impl State {
             members: ranks.values().map(|&(host, _)| host.clone()).collect(),
             sessions: holders.collect::<Option<_>>()?,
             manifest_holders: self.register.runs.get(&id.job)?.manifest_holders.clone(),
+            has_whole_layers: first.has_whole_layers,
         })
     }
 

@@ -16,9 +16,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_protocol::{self as protocol, CommitAck, GenerationId, SaveOrder};
+use trimtab_protocol::{self as protocol, CommitAck, Fault, GenerationId, SaveOrder};
 
 use crate::state::health::deadline::USUAL_STEPS_ALLOWED;
+use crate::state::health::progress::Computing;
 use crate::state::health::state_move_s;
 use crate::state::jobs::generation::Generation;
 use crate::state::jobs::successor::STEPS_TO_HAND_OVER;
@@ -31,6 +32,8 @@ const WAIT_MAX: Duration = Duration::from_secs(600);
 const WAIT_MAX_IF_NEEDED: Duration = Duration::from_secs(5);
 /// For the save of a finished step. A client waits 60 s for its answer.
 pub(crate) const PAUSE_WAIT_MAX: Duration = Duration::from_secs(20);
+/// For the update and the save that follow a pass.
+const SAVE_SLACK: Duration = Duration::from_secs(5);
 /// The least that a hand-over costs, which the hosts that join must make up for.
 const HAND_OVER_STEPS: f64 = 0.05;
 /// All hosts wait for about this part of the time that a newcomer's link needs for its state.
@@ -131,6 +134,17 @@ impl WindDown {
 }
 
 impl Live {
+    /// The hosts that have been told to hand in their sums of a pass on whole layers. The steward cannot.
+    pub fn hosts_handing_in(&self) -> impl Iterator<Item = &HostId> {
+        self.wind_down.announced_leavers.iter().filter(|&id| self.steward.as_ref().is_some_and(|it| it != id))
+    }
+
+    /// Which of them has done so, if that is all that a `fault` shows. Such a host then closes its links.
+    pub fn has_handed_in(&self, reporter: &HostId, fault: &Fault) -> Option<HostId> {
+        let Fault::Closed(peer) = fault else { return None };
+        [peer, reporter].into_iter().find(|&end| self.hosts_handing_in().any(|id| id == end)).cloned()
+    }
+
     /// Until when a pause may still wait for finished work.
     pub fn pause_waits_until(&self) -> Option<Instant> {
         let has_hope = !self.wind_down.has_nothing_to_save && self.health.stall.is_none();
@@ -152,6 +166,14 @@ impl JobEntry {
         let computing = self.live.health.computing().filter(|it| it.step > self.record.saved_step());
         let share_left = computing.map_or(1.0, |it| (1.0 - it.share_done).max(0.0));
         now + self.step_time().unwrap_or_default().mul_f64(share_left)
+    }
+
+    /// Whether hosts that must go by the `deadline` should leave their pass on whole layers now. That rules out a hand-over, and they
+    /// could not save the step before it either.
+    fn is_time_to_hand_in(&self, deadline: Instant, now: Instant) -> bool {
+        let ends_in_time = self.step_time().is_some() && self.next_step_ends_at(now) + SAVE_SLACK < deadline;
+        let is_in_next_step = |it: Computing| it.step == self.record.saved_step() + 1 && it.share_done < 1.0;
+        !ends_in_time && self.live.health.computing().is_some_and(is_in_next_step)
     }
 
     /// A step is also overdue if earlier generations have used up its time, and that says nothing against this one.
@@ -362,8 +384,13 @@ impl State {
 
     /// A notice may end before the step does.
     fn announce_leavers(&mut self, job: &JobId, now: Instant) {
-        let Live { wind_down, grant, .. } = &self.jobs[job].live;
-        let Some(generation) = wind_down.generation.as_ref().filter(|_| wind_down.is_urgent) else { return };
+        let entry @ JobEntry { live: Live { wind_down, grant, steward, .. }, .. } = &self.jobs[job];
+        let is_time =
+            || steward.is_none() || wind_down.deadline.is_some_and(|it| entry.is_time_to_hand_in(it, now));
+        let Some(generation) = wind_down.generation.as_ref().filter(|_| wind_down.is_urgent && is_time())
+        else {
+            return;
+        };
         let unannounced = grant.iter().filter(|id| !wind_down.announced_leavers.contains(*id));
         let time_left = |id: &HostId| Some((id.clone(), self.notice(id)?.works_until - now));
         let leavers = Vec::from_iter(unannounced.filter_map(time_left));

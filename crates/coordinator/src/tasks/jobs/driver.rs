@@ -4,7 +4,7 @@
 //! Invariant: a step is committed by swapping (generation, previous saved step) for (generation, step, manifest), so an older
 //! generation can commit nothing, however late it wakes. A step whose acknowledgement was lost with a leader is swapped for itself.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -163,7 +163,7 @@ impl Driver<'_> {
         let mut changes = self.term.changes();
         changes.mark_changed();
         let (mut faults, mut deadline, mut serving, mut tests) = (Vec::new(), None, 0, Vec::new());
-        let mut first_fault_at = None;
+        let (mut first_fault_at, mut handed_in) = (None, BTreeSet::new());
         // A self-test waits for every host, since one that fails at once must not decide for those that are still importing.
         while !generation.is_self_test || tests.len() + faults.len() < generation.members.len() {
             let (host, report) = tokio::select! {
@@ -196,6 +196,14 @@ impl Driver<'_> {
                     return Ok(Ending::Faults(vec![(host, fault)]));
                 }
                 Report::Failed(fault) => {
+                    let live = &self.term.state().jobs[self.job].live;
+                    if let Some(leaver) = live.has_handed_in(&host, &fault).filter(|_| faults.is_empty()) {
+                        handed_in.insert(leaver);
+                        match live.hosts_handing_in().all(|id| handed_in.contains(id)) {
+                            true => return Ok(Ending::Dismissed),
+                            false => continue,
+                        }
+                    }
                     faults.push((host, fault));
                     let window =
                         if blame::are_echoes(&faults) { REPORT_WINDOW_FOR_ECHOES } else { REPORT_WINDOW };
