@@ -7,6 +7,7 @@
 | [spot-hosts](spot-hosts.md) | One copy of every step lies on hosts that cannot be taken back. |
 | [hand-overs](hand-overs.md) | Joins, drains and notices are prepared in the background, and take effect between two steps. |
 | [replacing-a-host](replacing-a-host.md) | A large job's newcomer waits for a leaver, and takes its place through relays. |
+| [outliving-a-host](outliving-a-host.md) | On whole layers the pass goes on after a loss, and the next generation only finishes the step. |
 | [planned-changes](planned-changes.md) | A join, drain, pause, preemption or SIGTERM saves a step first. |
 | [dead-links](dead-links.md) | Hosts probe each other, so that testing a link does not stop a job. |
 | [loading-by-progress](loading-by-progress.md) | A generation that loads is ended when nothing moves, and not after a fixed time. |
