@@ -245,12 +245,15 @@ impl Dealing {
 
     /// How often this host's visits pass a bucket. That is known once their spans have every microbatch.
     pub async fn passes(&self, context: &Context, bucket: Bucket) -> usize {
+        if planted(Bug::SumsLeaveBeforeTheLastVisit) {
+            return 1;
+        }
         let mut passes = 0;
         for layer in layers_adding_to(context.model(), bucket) {
             let span = &self.spans[context.holders.span_of(layer)];
             passes += if span.position.is_some() { *span.visits.wait().await } else { 0 };
         }
-        passes.saturating_sub(planted(Bug::SumsLeaveBeforeTheLastVisit).into())
+        passes
     }
 
     /// Call it just before the bucket's sums are taken away.
