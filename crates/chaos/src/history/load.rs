@@ -78,8 +78,16 @@ fn busiest_in(window: &[&Step], steps_min: usize, expected: &Expected) -> Option
 /// every layer, or if the job has one group and no cut falls inside this layer.
 fn equal_holders<'a>(step: &'a Step, layer: usize, expected: &Expected) -> Vec<(&'a str, u64)> {
     let (loads, layers) = (&step.layers[layer].host_load, step.layers.len());
-    let holds = |host: &str, mut layers: Range<usize>| {
-        layers.all(|it| step.layers.get(it).is_some_and(|it| it.host_load.get(host) > Some(&0)))
+    let load =
+        |host: &str, layer: usize| step.layers.get(layer).and_then(|it| it.host_load.get(host).copied());
+    let has_own = |host: &str, layer: usize| {
+        load(host, layer)
+            > Some(step.inherited_load.get(host).and_then(|it| it.get(layer)).copied().unwrap_or(0))
+    };
+    // A host inherits rows in all layers of those that have left, so only its own show which it holds, if it has any.
+    let holds = |host: &str, mut some: Range<usize>| match (0..layers).any(|it| has_own(host, it)) {
+        true => some.all(|it| has_own(host, it)),
+        false => some.all(|it| load(host, it) > Some(0)),
     };
     let holders = loads.iter().filter(|&(_, &load)| load > 0).map(|(host, &load)| (host.as_str(), load));
     let has_one_stage = loads.keys().all(|host| holds(host, 0..layers));
