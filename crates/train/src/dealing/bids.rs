@@ -15,6 +15,9 @@ const HELD_WEIGHT: f64 = 0.3;
 /// A host may use this part of its load limit at once. It gets the rest in step with the microbatches, since a
 /// pipeline whose fast hosts all stop before the end runs at the pace of its slowest layer twice.
 const UNPACED_SHARE: f64 = 0.15;
+/// After a loss the limit is so much higher for the rest of the pass, and later steps make up for that. The lost host's
+/// layer has more to do on fewer hosts, and those that could take some of it are the fast ones, which are at their limits.
+const SHORT_HANDED_LEEWAY: f64 = 1.25;
 /// A host's speed is that of about so many visits.
 const PACE_VISITS: f64 = 6.0;
 /// The weight of the newest transfer in the estimate of a link.
@@ -44,7 +47,7 @@ impl Bid {
 #[derive(Default)]
 pub(crate) struct Standing {
     /// Its rows above the load limit in earlier steps, less those that it has been spared since.
-    pub(super) excess_rows: f64,
+    pub excess_rows: f64,
     pub pace: Pace,
     /// By rank.
     pub(super) links: BTreeMap<usize, Link>,
@@ -143,13 +146,22 @@ pub(super) struct Workload {
     /// Those of a visit that has not been routed are an estimate.
     pub rows: f64,
     rows_max: f64,
+    /// Whether the pass has lost a host.
+    pub is_short_handed: bool,
     microbatches: usize,
 }
 
 impl Workload {
     /// For a host that starts with `excess_rows`.
     pub fn new(excess_rows: f64, rows_max: f64, microbatches: usize) -> Self {
-        Self { held: BTreeMap::new(), taken: 0, rows: excess_rows, rows_max, microbatches }
+        Self {
+            held: BTreeMap::new(),
+            taken: 0,
+            rows: excess_rows,
+            rows_max,
+            is_short_handed: false,
+            microbatches,
+        }
     }
 
     /// The host has memory for `room` visits to the span.
@@ -162,7 +174,8 @@ impl Workload {
     ) -> Bid {
         let queued: f64 = self.held.values().map(|(macs, leg)| macs * (leg.shares()[1] + HELD_WEIGHT)).sum();
         let paced = (microbatch + 1) as f64 / self.microbatches as f64;
-        let rows_max = self.rows_max * (UNPACED_SHARE + (1.0 - UNPACED_SHARE) * paced);
+        let leeway = if self.is_short_handed { SHORT_HANDED_LEEWAY } else { 1.0 };
+        let rows_max = leeway * self.rows_max * (UNPACED_SHARE + (1.0 - UNPACED_SHARE) * paced);
         Bid {
             taken: self.taken,
             has_room: self.held.range((span, 0)..(span + 1, 0)).count() < room,
@@ -222,6 +235,19 @@ mod tests {
         let (speeds, mut standings) = ([8.0, 1.0, 1.0], <[Standing; 3]>::default());
         let of_the_fastest: u64 = (0..120).map(|_| deal(&speeds, &mut standings, 1)[0]).sum();
         assert!((40..=50).contains(&of_the_fastest), "{of_the_fastest}");
+    }
+
+    #[test]
+    fn a_pass_that_has_lost_a_host_lets_the_others_pass_their_limit_by_a_quarter() {
+        let excess_rows = |rows, is_short_handed| {
+            Workload { is_short_handed, ..Workload::new(rows, 100.0, 1) }
+                .bid((0, 0), SIZE, 1, 1.0)
+                .excess_rows
+        };
+        assert_eq!(
+            [excess_rows(120.0, false), excess_rows(120.0, true), excess_rows(130.0, true)],
+            [21.0, 0.0, 6.0]
+        );
     }
 
     #[test]

@@ -301,7 +301,9 @@ impl Dealing {
         // Replays raise the load limit as other runs do.
         let turn = (span, number.checked_sub(1)? as usize);
         let room = if self.is_gone(batch.context.rank) { 0 } else { replicas[(*position)?].room };
-        Some(self.state.lock().workload.bid(turn, size, room, seconds_per_mac))
+        let workload = &mut self.state.lock().workload;
+        workload.is_short_handed = !self.gone.borrow().is_empty();
+        Some(workload.bid(turn, size, room, seconds_per_mac))
     }
 
     fn take(&self, batch: &Batch, visit: Visit) -> Result<(), TrainError> {
@@ -318,9 +320,10 @@ impl Dealing {
         self.report(Report::Filed(at, entry, bytes))
     }
 
-    /// Replaces the estimate of a visit's rows in one layer by the `rows` that its experts get.
+    /// Replaces the estimate of a visit's rows in one layer by the `rows` that its experts get, if those count as load.
     pub fn note_routed(&self, batch: &Batch, Place { microbatch, layer }: Place, rows: u64) {
         let tokens = (batch.layout.sequences_in(microbatch) * batch.layout.seq_len) as f64;
+        let rows = if batch.adds() { rows } else { 0 };
         self.state.lock().workload.rows +=
             rows as f64 - tokens * rows_per_token(batch.context, layer..layer + 1);
     }

@@ -60,6 +60,8 @@ struct Kept {
     /// Whether another host has ever computed one of this host's units again.
     is_checked: bool,
     owed_samples: Arc<OwedSamples>,
+    /// With whole layers, the rows above its load limit that the host has yet to make up for.
+    excess_rows: f64,
     /// Whether this host has seen a sign of wrong arithmetic, on any host, since the last generation began.
     has_doubts: bool,
 }
@@ -129,6 +131,14 @@ impl Lots {
     /// A lot counts although some of its samples were lost, so the host has others checked in their place.
     pub(crate) fn owed_samples(&self) -> Arc<OwedSamples> {
         self.0.lock().owed_samples.clone()
+    }
+
+    pub(crate) fn excess_rows(&self) -> f64 {
+        self.0.lock().excess_rows
+    }
+
+    pub(crate) fn note_excess_rows(&self, rows: f64) {
+        self.0.lock().excess_rows = rows;
     }
 
     /// Adds the `parts` of a new lot. If memory is short, those with the fewest microbatches go, which only costs their lots' work.

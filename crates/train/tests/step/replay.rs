@@ -288,3 +288,14 @@ async fn others_repeat_the_first_visits_of_a_replica_that_stands_still() {
     assert!(backward <= 12 && forward > 12, "{forward} and {backward}");
     assert_eq!(cluster.save(outputs).unwrap().digest(), oracle(&fixture).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_host_makes_up_for_its_excess_load_in_the_next_generation() {
+    let fixture = fixture(&["model.layers=3"]);
+    let mut pool = Pool::new(&fixture, 12, 0);
+    let excess_rows = 3.0 * fixture.job.batch_layout().tokens() as f64;
+    pool.lots[5].note_excess_rows(excess_rows);
+    let record = pool.start().await.0.step().await.unwrap().record;
+    assert!(record.layers.iter().all(|layer| layer.host_load["h5"] == 0));
+    assert!((1.0..excess_rows).contains(&pool.lots[5].excess_rows()));
+}
