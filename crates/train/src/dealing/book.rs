@@ -20,6 +20,8 @@ use crate::exec::{Address, Peers, Place, decode, encode};
 pub(crate) enum Entry {
     /// Of its partition, up to this microbatch.
     Progress,
+    /// The biases that it has been routed with. They take the place of its progress, which is far larger.
+    Settings,
     Room,
     Demand {
         is_rerouted: bool,
@@ -46,9 +48,14 @@ impl Book {
     pub fn write(&self, peers: &Peers, at: Place, entry: Entry, bytes: Bytes) -> Result<(), TrainError> {
         let (mut earlier, mut holder) = (None, None);
         self.0.send_if_modified(|pages| {
+            match entry {
+                Entry::Progress if pages.entries.contains_key(&(at, Entry::Settings)) => return false,
+                Entry::Settings => drop(pages.entries.remove(&(at, Entry::Progress))),
+                _ => {}
+            }
             // A message's bytes may share a far larger buffer.
             earlier = pages.entries.insert((at, entry), Bytes::copy_from_slice(&bytes));
-            holder = pages.holders.get(&at).copied();
+            holder = pages.holders.get(&at).copied().filter(|_| entry != Entry::Settings);
             matches!(entry, Entry::Demand { .. })
         });
         match earlier {
@@ -93,7 +100,7 @@ fn send(
     bytes: Bytes,
 ) -> Result<(), TrainError> {
     match entry {
-        Entry::Progress => peers.of_run(run).send(rank, Address::Progress(at), vec![bytes]),
+        Entry::Progress | Entry::Settings => peers.of_run(run).send(rank, Address::Progress(at), vec![bytes]),
         Entry::Room => peers.of_run(run).send(rank, Address::Room(at), vec![bytes]),
         Entry::Demand { .. } => Ok(()),
     }
