@@ -9,6 +9,7 @@
 | [following-speed](following-speed.md) | Tokens and expert work follow each host's measured speed. |
 | [hosts-for-each-layer](hosts-for-each-layer.md) | One step for every placement: groups, layers with their own hosts, and generations as views. |
 | [dealing](dealing.md) | Any replica of a whole layer takes any microbatch, by its bid. Each host lists what is in its sums. |
+| [replay](replay.md) | A pass goes on without a lost host. One steward says which microbatches run again, and where they add. |
 | [lots](lots.md) | A lost host costs its own group's part of a step. The others' work is carried into the next generation. |
 | [deliveries](deliveries.md) | A long step mirrors its sums on other hosts without draining its pipeline, so that one group too keeps its work. |
 | [hiding-the-exchange](hiding-the-exchange.md) | Tasks that other hosts wait for preempt the long dense stages. |

@@ -107,9 +107,7 @@ The planner knew, but `whole_layers = true` overruled it. The key now yields to 
 
 ## What is missing
 
-- **A lost host costs the whole step so far,** also with a notice, since lots and deliveries assume a schedule. With one loss every 450 s, a step of 600 s would take 1,260 s. The planner counts that on spot hosts.
-  The lists are what masked replay needs. It must also replace a lost host's stewardships, its capacity counts, and the microbatches that it was to begin.
-- A host listens to all replicas of its own and the neighbouring layers. Its idle links are pinged, so those few bytes do grow with the pool. So do a capacity leader's messages, as in every placement, in steps that count the capacity.
-- A sender waits for all of its bids, so a frozen replica holds up its layer until the generation ends.
 - The window counts microbatches. Where those have one or two token chunks, it is half empty for most of a step.
-- The excess load of earlier steps is forgotten with the generation.
+- A host listens to all replicas of its own and the neighbouring layers. Its idle links are pinged, so those few bytes do grow with the pool.
+
+[Replay](replay.md) has since let a pass outlive a host. With it, one steward begins the microbatches and passes on their routing, a sender no longer waits for every bid, and excess load outlives a generation.

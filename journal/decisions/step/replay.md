@@ -1,0 +1,69 @@
+# Replaying microbatches, so that a pass outlives a host
+
+## The problem
+
+On whole layers a lost host cost the whole step. abyss has steps of about 800 s and a loss every 470 s, so a loss may cost about 45 s if the job is to keep 90% of its goodput.
+An event model gave 70% for a restart that keeps the survivors' sums, since the line must fill again, and 93% for a pass that goes on. A prototype had shown that masked replay is exact, but without a network, steering or a capacity.
+
+This entry is about the pass. What the leader and the next generation do is [another](../scheduling/outliving-a-host.md).
+
+## The options
+
+Only the chosen ones were built.
+
+| When the lost work runs again | Verdict |
+|---|---|
+| In a second round, after the first has drained | Hosts could compare their lists in peace. But a round trip took 140 s on machines, and younger microbatches cannot be routed without one that was broken off. |
+| **At once, among the others** | Nothing drains. It needs somebody who knows what each layer lacks while that changes. |
+
+| Who knows that | Verdict |
+|---|---|
+| The replica that had the microbatch before | A replay would go to the same replicas, which need no word from anybody. But it must wait for their room, and two neighbours that are lost together take the knowledge along. |
+| A steward for each layer | 28 of 128 hosts could then not be lost, or their books would have to be rebuilt from the others'. |
+| **One steward, rank 0** | It grants each visit, and says whether that adds. Each microbatch is then counted once by one pure data structure, whenever other hosts hear of a loss. |
+
+**This reverses a choice in [dealing](dealing.md),** which turned down a counter on one host. The price is real. Rank 0's loss restarts the step, and while it is frozen no visit begins.
+It handles about eight short messages for each visit, which is calculated as 280 a second for abyss on 128 hosts and grows with the pool. A grant's round trip passes while the hidden states travel.
+In return the stewards of partitions, the tree that closed a span and the rule for who begins a microbatch are gone.
+
+| A visit whose neighbour is lost | Verdict |
+|---|---|
+| Below the loss, it waits for a gradient that will never come | It is given up, and has added nothing. |
+| Above, it could be given up too | That would save the rest of its way, but a gradient and its credit may be crossing the word. |
+| **Above, it goes on** | Its layer counts it, and later microbatches get its routing without delay. The replay begins when it has ended. |
+
+Each run of a microbatch has its own tags and each visit its own accounts, so a visit can be dropped at any moment before its gradient arrives. A replayed visit that adds nothing postpones its weights' gradients and drops them.
+Below the lowest layer that lacks the microbatch, it ends as soon as it has passed its hidden states on.
+
+**The same routes.** The steward keeps each microbatch's progress and room, and sends them again. It compares a replay's demand with the first, and refuses the step if they differ.
+
+**No deadlock with less room.** The window shrinks to the remaining room, but what is in flight does not. So a run that was broken off begins again beyond the window, and the oldest unfinished microbatch may overdraw one replica.
+
+## A notice
+
+The leaver stops bidding, gives up the visits that have no gradient yet, and hands in its sums. We assume 1.5 GB for a layer's packed sums, which the median pair of machines would carry in 37 s. So they go to four heirs at once.
+Each keeps its stripe as a share of its own, and adds nothing to its sums. A stripe counts only together with the other three, since the lists travel with the first and could not show that another is missing.
+
+## Stragglers
+
+138 s of abyss's 1,114 were [one slow replica of the first layer](where-the-time-goes.md). Giving up its visits and replaying them would cost a trip through the whole line.
+But most of their gradients are waiting for credit in the second layer, and the first layer's inputs are only tokens. So a gradient that has waited for a second asks for bids, and goes to a replica with a third of the holder's queue, which repeats the forward pass.
+The same saves the replay of what a lost replica of the first layer had in flight.
+
+MEASUREMENTS
+
+## What went wrong
+
+- **The load limit tripled the cost of a loss,** as the table shows. We had thought of it as a matter between fast and slow hosts. The excess of earlier steps now outlives the generation, or a loss in every step would break the load promise.
+- **The book would have taken half a gigabyte** on rank 0, and as much again for the share. We had guessed 2 kB for a partition's progress, and it has every expert's margins, which is 20 kB by calculation.
+  Once a microbatch has been routed, the book keeps only the biases that it used.
+- A host that had sealed its share waited for a link that was still being opened to one that had left. One of 1,000 random jobs hung in that way, since meshes inside a process have no timeouts.
+- We first planned to change owners inside the generation, with holes in the collectives. Letting the next generation finish the step needs neither, and also covers a loss during the reduction.
+
+## What is missing
+
+- **A newcomer computes only from the next step on.** It would need a place in a running mesh and a layer's weights. Hosts of two layers shift the load along the line instead, and the tables bound what it could gain: the time beyond the extra work.
+- The ring of the cross-check is not mended, so the host before a lost one is unchecked for the rest of the pass. It makes up for those samples later.
+- An heir that leaves does not pass its stripes on, so the first leaver's microbatches then run again.
+- Only the first layer's visits can be repeated. Other layers would have to keep their outputs.
+- A slow replica keeps the ten or so gradients that it has credit for.
