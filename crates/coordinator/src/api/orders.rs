@@ -237,7 +237,9 @@ impl Leader {
     pub async fn save_before_stopping(&self) {
         let running = {
             let state = self.term.state();
-            Vec::from_iter(state.jobs.keys().filter(|id| !state.jobs[*id].live.involved.is_empty()).cloned())
+            Vec::from_iter(
+                state.jobs.keys().filter(|id| state.jobs[*id].live.phase.has_generation()).cloned(),
+            )
         };
         let save = async {
             join_all(running.iter().map(|id| self.save_finished_work(id))).await;

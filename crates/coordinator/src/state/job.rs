@@ -21,6 +21,7 @@ use crate::state::jobs::following::Trail;
 use crate::state::jobs::full_disks::FullDisks;
 use crate::state::jobs::output::HeldOutput;
 use crate::state::jobs::own_code::Strikes;
+use crate::state::jobs::phase::Phase;
 use crate::state::jobs::successor::Successor;
 use crate::state::jobs::wind_down::WindDown;
 use crate::state::lacked::Lacked;
@@ -72,8 +73,7 @@ pub(crate) struct Live {
     pub health: JobHealth,
     /// The scheduler's reason for giving it less than it wants.
     pub note: Option<String>,
-    /// Whether a task is forming generations for it.
-    pub driven: bool,
+    pub phase: Phase,
     /// Whether it was current before this term found a loss, so that a generation or an order may have changed its files at any moment.
     pub was_current: bool,
     /// The generations that have failed since its last saved step.
@@ -86,8 +86,6 @@ pub(crate) struct Live {
     pub log_holders: BTreeMap<FileId, BTreeSet<HostId>>,
     /// Rank 0 of its latest generation, if that has whole layers. No pass goes on without it.
     pub steward: Option<HostId>,
-    /// Whether a generation is running that has saved nothing yet.
-    pub awaits_first_step: bool,
     /// The saved step when a generation last ended whose copies could have been in more failure domains.
     pub ended_for_a_domain_after: Option<u64>,
     /// Whether other jobs wait for it to save a step.
@@ -276,7 +274,7 @@ impl State {
             }
             live.proven_step = live.proven_step.max(inventory.proven_since(id, live.proofs_from_generation));
             // This ends a running generation, whose driver then restores the job itself.
-            if !live.involved.is_empty() && live.proven_step > record.saved_step() {
+            if live.phase.has_generation() && live.proven_step > record.saved_step() {
                 self.orders.push(Order::Announce);
             }
         }

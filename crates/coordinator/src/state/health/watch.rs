@@ -228,7 +228,7 @@ fn look_at(state: &mut State, job: &JobId, now: Instant) {
         let health = &mut live.health;
         (health.waited_s, health.stall, health.suspects) = (0.0, None, BTreeMap::new());
         health.waited_for_links_s = 0.0;
-        if !record.wants_hosts() && !live.driven {
+        if !record.wants_hosts() && !live.phase.is_driven() {
             (health.members, health.ranks) = Default::default();
         }
         return;

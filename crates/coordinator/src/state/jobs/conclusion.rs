@@ -17,6 +17,7 @@ use crate::state::health::backoff::DISK_IS_HUNG;
 use crate::state::jobs::blame::{self, Suspicion, Verdict};
 use crate::state::jobs::generation::{Ending, Generation};
 use crate::state::jobs::hung_data::Occasion;
+use crate::state::jobs::phase::Phase;
 use crate::state::jobs::recoveries::{self, push_bounded};
 use crate::state::jobs::{full_disks, own_code, suitability};
 use crate::state::{Duty, JobEntry, Live, Order, State, health};
@@ -70,7 +71,8 @@ impl State {
         }
         (live.failures, live.suspicion.refusals, live.strikes.kills, live.trail, live.trouble) =
             Default::default();
-        (live.awaits_first_step, live.spot_losses) = (false, None);
+        live.spot_losses = None;
+        live.phase.go_to(Phase::Steady);
         if live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
             live.strikes.hosts.clear();
         }

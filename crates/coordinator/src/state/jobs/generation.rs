@@ -16,6 +16,7 @@ use trimtab_replication::rule::Rule;
 
 use crate::state::health::{is_too_slow_to_hold, links};
 use crate::state::jobs::assign::{Restored, host_shapes, log_holders_by_file};
+use crate::state::jobs::phase::Phase;
 use crate::state::jobs::ranks::in_rank_order;
 use crate::state::jobs::suitability::{
     could_add_a_domain, full_holders, must_add_a_domain, spare_holders, too_few_racks,
@@ -317,7 +318,8 @@ impl State {
         live.interruption.iter_mut().for_each(|it| it.began_at = it.began_at(saved_step));
         let machines = members.iter().cloned().zip(shapes.iter().map(|shape| shape.machine));
         live.health.begin_generation(machines.collect(), saved_by == id.number);
-        (live.involved, live.awaits_first_step) = (sessions.keys().cloned().collect(), saved_by != id.number);
+        live.involved = sessions.keys().cloned().collect();
+        live.phase.go_to(if saved_by == id.number { Phase::Steady } else { Phase::FirstStep });
         live.steward = has_whole_layers.then(|| members[0].clone());
         live.wind_down =
             if is_self_test { WindDown::default() } else { WindDown::of(id.clone(), members[0].clone()) };
@@ -342,7 +344,8 @@ impl State {
             entry.live.ended_for_a_domain_after = Some(entry.record.saved_step());
         }
         let live = &mut self.job(&id.job).live;
-        (live.involved, live.awaits_first_step) = (Vec::new(), false);
+        live.involved.clear();
+        live.phase.go_to(Phase::Forming);
         live.log_holders.clear();
         live.health.end_generation();
         if std::mem::take(&mut live.wind_down).is_due() {

@@ -27,6 +27,7 @@ mod identity;
 pub(crate) mod output;
 pub(crate) mod own_code;
 mod partners;
+pub(crate) mod phase;
 mod protocols;
 mod ranks;
 pub(crate) mod recoveries;

@@ -16,6 +16,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use crate::policy::{Claim, Grant};
 use crate::record::JobRecord;
 use crate::state::health::links;
+use crate::state::jobs::phase::Phase;
 use crate::state::jobs::suitability::{has_holders, hosts_to_spare, offers};
 use crate::state::jobs::wind_down::Wait;
 use crate::state::{HostEntry, JobEntry, Live, Order, State, Task};
@@ -34,10 +35,12 @@ impl State {
         self.reschedule();
         let is_due = |id: &&JobId| !self.jobs[*id].live.is_probing && !links::unverified(self, id).is_empty();
         let to_probe = Vec::from_iter(self.jobs.keys().filter(is_due).cloned());
-        let undriven =
-            self.jobs.iter().filter(|(_, entry)| !entry.live.grant.is_empty() && !entry.live.driven);
+        let undriven = self
+            .jobs
+            .iter()
+            .filter(|(_, entry)| !entry.live.grant.is_empty() && !entry.live.phase.is_driven());
         for id in Vec::from_iter(undriven.map(|(id, _)| id.clone())) {
-            self.job(&id).live.driven = true;
+            self.job(&id).live.phase.go_to(Phase::Forming);
             self.order([Order::Start(Task::Drive(id, Vec::new()))]);
         }
         self.start_handover();
@@ -50,7 +53,8 @@ impl State {
 
     pub fn driver_stopped(&mut self, job: &JobId) {
         let live = &mut self.job(job).live;
-        (live.driven, live.failures, live.suspicion.refusals) = Default::default();
+        (live.failures, live.suspicion.refusals) = Default::default();
+        live.phase.go_to(Phase::Idle);
         self.order([Order::Repair]);
     }
 
@@ -137,7 +141,7 @@ impl State {
             let live = &mut entry.live;
             let is_kept = |host: &HostId| target.binary_search(host).is_ok();
             // Hosts that keep coming back must not end each generation before it has saved a step.
-            let must_wait = live.awaits_first_step && !is_outgrown && live.grant.iter().all(is_kept);
+            let must_wait = live.phase == Phase::FirstStep && !is_outgrown && live.grant.iter().all(is_kept);
             let is_held_back = ready != live.grant && (wait.is_allowed || must_wait);
             let grant = if is_held_back { live.grant.clone() } else { ready.clone() };
             let joining = target.iter().filter(|host| grant.binary_search(host).is_err());
@@ -238,7 +242,7 @@ fn unproven_hosts<'a>(
     offered: &BTreeSet<&HostId>,
     now: Instant,
 ) -> Vec<&'a HostId> {
-    let is_on_last_resort = live.awaits_first_step
+    let is_on_last_resort = live.phase == Phase::FirstStep
         && live.health.stall.is_none()
         && live.grant.iter().all(|id| offered.contains(id) && !live.avoid.contains_key(id))
         && live.grant.iter().any(|id| hosts[id].backoff.active(now).is_some());

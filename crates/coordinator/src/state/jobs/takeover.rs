@@ -16,6 +16,7 @@ use trimtab_job::DataRoots;
 use trimtab_protocol::{self as protocol, GenerationId, Running};
 
 use crate::state::jobs::generation::Roster;
+use crate::state::jobs::phase::Phase;
 use crate::state::{Duty, Interruption, JobEntry, Order, State, Task};
 
 /// The cause of an interruption for which no other is known.
@@ -57,7 +58,7 @@ impl State {
 
     pub(super) fn may_commit_an_adopted_step(&self, job: &JobId) -> bool {
         let entry = &self.jobs[job];
-        entry.is_adopted() && (!self.has_taken_over || !entry.live.involved.is_empty())
+        entry.is_adopted() && (!self.has_taken_over || entry.live.phase.has_generation())
     }
 
     pub fn take_over(&mut self, data_roots: &DataRoots) {
@@ -65,7 +66,9 @@ impl State {
         let rosters = Vec::from_iter(reported.values().filter_map(|ranks| self.roster(ranks, data_roots)));
         rosters.into_iter().for_each(|roster| self.adopt(roster));
         self.has_taken_over = true;
-        for JobEntry { live, .. } in self.jobs.values_mut().filter(|it| it.is_adopted() && !it.live.driven) {
+        for JobEntry { live, .. } in
+            self.jobs.values_mut().filter(|it| it.is_adopted() && !it.live.phase.is_driven())
+        {
             (live.adopted_generation, live.awaits_fence, live.is_fence_due) = (None, true, true);
         }
         Vec::from_iter(self.hosts.keys().cloned()).iter().for_each(|host| self.end_earlier_work(host, true));
@@ -136,7 +139,8 @@ impl State {
         let JobEntry { record, live } = self.job(&job);
         let saved_step = record.saved_step();
         tracing::info!(%job, generation = number, hosts = roster.members.len(), "adopted after step {saved_step}");
-        (live.grant, live.inherited, live.driven) = (roster.members.clone(), Vec::new(), true);
+        (live.grant, live.inherited) = (roster.members.clone(), Vec::new());
+        live.phase.go_to(Phase::Forming);
         live.grant.sort();
         // The last leader may have ended an interruption after it last wrote its handover.
         let has_ended = |(step, _)| record.recoveries.back().is_some_and(|recovery| recovery.step > step);

@@ -22,6 +22,7 @@ use crate::state::health::deadline::USUAL_STEPS_ALLOWED;
 use crate::state::health::progress::Computing;
 use crate::state::health::state_move_s;
 use crate::state::jobs::generation::Generation;
+use crate::state::jobs::phase::Phase;
 use crate::state::jobs::successor::STEPS_TO_HAND_OVER;
 use crate::state::jobs::suitability::has_a_new_domain;
 use crate::state::{JobEntry, Live, Order, State};
@@ -209,7 +210,7 @@ impl JobEntry {
     /// starting again. Hosts that keep being lost get no second chance at that, and a job's own model takes too long to build.
     pub(super) fn is_outgrown_by(&self, ready: &[HostId]) -> bool {
         let live = &self.live;
-        live.awaits_first_step
+        live.phase == Phase::FirstStep
             && live.failures <= 1
             && !self.record.submission.job.runs_code()
             && ready.len() >= OUTGROWN_BY * live.grant.len().max(OUTGROWN_BY)
@@ -407,7 +408,7 @@ impl State {
         let is_pausing = wind_down.pause_asked_at.is_some();
         // The last step before a hand-over is saved without an order.
         let may_end_unsaved = wind_down.is_due() && (wind_down.is_urgent || !wind_down.wants_a_successor);
-        let is_wanted = is_pausing || may_end_unsaved || live.must_save && live.awaits_first_step;
+        let is_wanted = is_pausing || may_end_unsaved || live.must_save && live.phase == Phase::FirstStep;
         let order = SaveOrder { saved_step, is_urgent: is_pausing || wind_down.is_urgent };
         let Some(generation) = wind_down.generation.clone().filter(|_| is_wanted && !wind_down.is_overdue)
         else {
@@ -517,7 +518,7 @@ pub(crate) mod tests {
     fn only_a_first_step_is_given_up_for_far_more_hosts() {
         let mut entry = large_job(Instant::now());
         assert!(!entry.is_outgrown_by(&hosts(0..60)));
-        entry.live.awaits_first_step = true;
+        entry.live.phase = Phase::FirstStep;
         assert!(entry.is_outgrown_by(&hosts(0..60)) && !entry.is_outgrown_by(&hosts(0..59)));
         entry.live.failures = 2;
         assert!(!entry.is_outgrown_by(&hosts(0..60)));

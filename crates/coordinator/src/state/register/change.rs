@@ -189,7 +189,10 @@ impl State {
             Change::RunsEnd => register.runs.retain(|id, run| {
                 // The run is what tells `needs_a_fence` of an adopted generation that has ended.
                 jobs.get(id).is_some_and(|job| {
-                    job.live.driven || !job.live.is_current || run.doubt.is_some() || job.is_adopted()
+                    job.live.phase.is_driven()
+                        || !job.live.is_current
+                        || run.doubt.is_some()
+                        || job.is_adopted()
                 })
             }),
             Change::ImportBegins(job, step) => {
@@ -267,7 +270,7 @@ impl State {
                 register.cleared_lapses = lapses;
                 // A term that could publish no revision may still have adopted a step. A driver fences its own job.
                 for JobEntry { live, .. } in
-                    jobs.values_mut().filter(|it| it.record.wants_hosts() && !it.live.driven)
+                    jobs.values_mut().filter(|it| it.record.wants_hosts() && !it.live.phase.is_driven())
                 {
                     (live.awaits_fence, live.is_fence_due) = (true, true);
                 }

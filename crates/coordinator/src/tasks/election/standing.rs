@@ -124,7 +124,7 @@ pub(crate) fn compare(term: &Term, roster: &Roster, counters: &mut Counters) -> 
 /// Whether a job that is running has a file that none of these `hosts` holds.
 fn lacks_a_running_jobs_file(state: &State, hosts: &[&HostInfo]) -> bool {
     let hosts = BTreeSet::from_iter(hosts.iter().map(|info| &info.peer.id));
-    let running = state.jobs.values().filter(|entry| !entry.live.involved.is_empty());
+    let running = state.jobs.values().filter(|entry| entry.live.phase.has_generation());
     let mut holder_sets =
         running.flat_map(|entry| entry.live.copies.iter().flat_map(|(_, sets)| sets.keys()));
     holder_sets.any(|holders| !holders.is_empty() && !holders.iter().any(|(host, _)| hosts.contains(host)))

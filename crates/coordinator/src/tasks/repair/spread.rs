@@ -50,7 +50,8 @@ pub(super) struct Spread {
 
 /// Whether a job that needs `file` to resume may count on the copy that `host` has. It does on all unless the leader knows better.
 fn counts_on(JobEntry { live, .. }: &JobEntry, file: &FileId, host: &HostId) -> bool {
-    !live.is_witnessed() || live.driven && live.log_holders.get(file).is_none_or(|it| it.contains(host))
+    !live.is_witnessed()
+        || live.phase.is_driven() && live.log_holders.get(file).is_none_or(|it| it.contains(host))
 }
 
 impl Spread {
