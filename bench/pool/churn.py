@@ -92,7 +92,7 @@ class Outcome:
     @property
     def arithmetic_seconds(self) -> float:
         """The processor time of a step's layers. That work never changes, so this follows the machine's speed."""
-        # A step that carried work over has only the seconds of its last pass.
+        # A step that carried work over has the seconds of more than one pass, or of less.
         whole = [step for step in self.steps if not step["recomputed_microbatches"]]
         steps = whole[WARM_STEPS:] or whole
         return fmean(
@@ -228,6 +228,7 @@ def run(name: str, clean: Outcome | None, args: argparse.Namespace) -> Outcome:
         stable=args.stable,
         spot=args.spot,
         steward=args.steward,
+        notice_seconds=args.notice,
         zones=kind == "zone",
         servers=2 if kind == "leader" else 1,
         memory_mib=args.memory_mib,

@@ -39,6 +39,7 @@ class Layout:
     memory_mib: int
     copies: int
     steward: bool = False
+    notice_seconds: float = 25
 
 
 @dataclass
@@ -132,6 +133,7 @@ class Pool:
     def start_host(self, name: str, rack: str, *flags: str) -> None:
         servers = ",".join(self.address(2 + n) for n in range(self.layout.servers))
         limits = ["--threads=1", "--nice=5", f"--memory-mib={self.layout.memory_mib}"]
+        limits.append(f"--notice={min(25, int(self.layout.notice_seconds))}")
         self.start("host", name, f"--servers={servers}", "--no-python", f"--rack={rack}", *limits, *flags)
 
     def join(self) -> None:

@@ -32,12 +32,16 @@ fn run(seed: u64, disturb: impl FnOnce(&mut Scripted<'_>)) -> Run {
 
 /// A step takes about ten times `phase_ms_max`.
 fn run_at(seed: u64, phase_ms_max: u64, disturb: impl FnOnce(&mut Scripted<'_>)) -> Run {
+    run_with(seed, phase_ms_max, &[], disturb)
+}
+
+fn run_with(seed: u64, phase_ms_max: u64, keys: &[&str], disturb: impl FnOnce(&mut Scripted<'_>)) -> Run {
     let mut scenario =
         Scenario { hosts_wanted: HOSTS, spot_hosts: SPOT_HOSTS, ..Scenario::clean(LONG_LINE_VARIANT) };
     (scenario.layout.host_count, scenario.layout.copies, scenario.layout.server_count) = (HOSTS, 2, 2);
     (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (phase_ms_max, 4);
     let mut outcome = None;
-    Simulator::new().unwrap().run_script(seed, &scenario, &["min_hosts=6"], |cluster: &mut Scripted<'_>| {
+    Simulator::new().unwrap().run_script(seed, &scenario, keys, |cluster: &mut Scripted<'_>| {
         cluster.answers_while_computing = true;
         cluster.poll_until("step 4 begins", 1, |it| it.newest_step_begun() == 4);
         disturb(cluster);
@@ -131,6 +135,40 @@ fn a_host_that_is_lost_before_the_commit_costs_only_its_own_share() {
         let outcome = run(seed, |cluster| strike_before_the_commit(cluster, seed));
         assert_eq!((&outcome.digests, outcome.survivals), (&clean, Survivals { finished: 0, completed: 1 }));
         assert!((1..MICROBATCHES).contains(&outcome.recomputed), "seed {seed}: {outcome:?}");
+    });
+}
+
+#[test]
+fn a_pass_waits_for_the_replacement_of_a_host_that_the_job_cannot_do_without() {
+    let outcome = run_with(0, 100, &["min_hosts=11"], |cluster| {
+        let host = strike(cluster, 0, Disruption::Kill);
+        cluster.wait(90_000);
+        assert_eq!(cluster.committed_step(), Some(3));
+        cluster.replace_files(host, Default::default());
+        cluster.replace_machine(host);
+        cluster.revive(host);
+    });
+    assert_eq!(
+        (outcome.digests, outcome.survivals),
+        (clean_digests(), Survivals { finished: 1, completed: 0 })
+    );
+}
+
+#[test]
+fn a_failed_link_between_a_pass_and_its_commit_does_not_cost_the_step() {
+    let clean = clean_digests();
+    (0..3u64).into_par_iter().for_each(|seed| {
+        let outcome = run(seed, |cluster| {
+            cluster.poll_until("step 3 is saved", 1, |it| it.committed_step() == Some(3));
+            cluster.hang_disk(2, 5000);
+            cluster.poll_until("step 5 begins", 1, |it| it.newest_step_begun() == 5);
+            assert_eq!(cluster.committed_step(), Some(3));
+            // The other end is the steward, which must not be the one that is left out.
+            let host = victim(cluster, seed);
+            cluster.cut(&[(host, 0)]);
+        });
+        assert_eq!(outcome.digests, clean);
+        assert!(outcome.survivals != Survivals::default(), "seed {seed}: {outcome:?}");
     });
 }
 

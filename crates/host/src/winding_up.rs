@@ -71,7 +71,7 @@ impl WindingUp {
         Self { control, role: assignment.role.clone(), out: BTreeSet::new(), task }
     }
 
-    fn has_whole_layers(&self) -> bool {
+    pub fn has_whole_layers(&self) -> bool {
         self.role.placement.parallelism.has_whole_layers()
     }
 

@@ -80,7 +80,9 @@ impl Trainer {
         let sampling = |span| Sampling::new(context, span, training.map(|_| (step, peers.pass())));
         let (samplings, samples): (Vec<_>, _) = context.holders.spans.iter().map(sampling).unzip();
         let schedule = schedule(context, &layout, &self.speeds, step, &carried.done);
-        context.spare.set_frugal(context.has_whole_layers() && training.is_some() && self.checks_many(step));
+        // The shares of an earlier pass need memory too.
+        let is_short = self.checks_many(step) || !earlier.done.0.is_empty();
+        context.spare.set_frugal(context.has_whole_layers() && training.is_some() && is_short);
         let in_flight = self.in_flight(training.map(|_| step));
         let lanes = |group: usize| {
             let counts = [schedule.microbatches_of[group].len(), in_flight];

@@ -61,6 +61,8 @@ pub(crate) enum FromJob {
     /// The answer to a stop, once the generation's last thread has ended, or else with the mesh in which a trainer goes on.
     Stopped {
         winds_up: Option<u128>,
+        /// Whether it has a pass on whole layers, or its share of one.
+        has_a_step: bool,
     },
     Recomputed(Answer),
     DataProbed(trimtab_protocol::data_probe::Answer),

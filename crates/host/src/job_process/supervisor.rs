@@ -29,6 +29,8 @@ const STOP_TICKS: u32 = BEATS_PER_TIMEOUT;
 const START_TICKS: u32 = 4 * BEATS_PER_TIMEOUT;
 /// Longer than a recovery takes.
 const KEPT_FOR: Duration = Duration::from_secs(30);
+/// Longer than a lost machine's replacement takes to arrive. Any other job gets the memory at once.
+const KEPT_WITH_A_STEP_FOR: Duration = Duration::from_secs(300);
 
 pub(crate) struct Supervisor {
     starter: Starter,
@@ -62,7 +64,7 @@ struct Resident {
 enum State {
     Working(Working),
     Stopping { ticks: u32 },
-    Idle { ticks: u32 },
+    Idle { ticks_left: u32 },
 }
 
 struct Working {
@@ -226,9 +228,11 @@ impl Supervisor {
         resident.patience_ticks = BEATS_PER_TIMEOUT;
         match message {
             FromJob::Heartbeat | FromJob::Recomputed(_) | FromJob::DataProbed(_) => None,
-            FromJob::Stopped { winds_up } => {
+            FromJob::Stopped { winds_up, has_a_step } => {
                 resident.earlier_calls.retain(|&mesh_id, _| Some(mesh_id) == winds_up);
-                resident.state = State::Idle { ticks: 0 };
+                let kept_for = if has_a_step { KEPT_WITH_A_STEP_FOR } else { KEPT_FOR };
+                resident.state =
+                    State::Idle { ticks_left: kept_for.div_duration_f64(self.ticks.period()).ceil() as u32 };
                 None
             }
             FromJob::Report(id, _) if self.working().is_none_or(|working| working.generation != id) => None,
@@ -250,8 +254,9 @@ impl Supervisor {
                 tracing::warn!(job = %resident.job.0, "killing the job's process, which does not stop");
                 self.resident = None;
             }
-            State::Idle { ticks } if self.ticks.period() * *ticks >= KEPT_FOR => self.resident = None,
-            State::Stopping { ticks } | State::Idle { ticks } => *ticks += 1,
+            State::Stopping { ticks } => *ticks += 1,
+            State::Idle { ticks_left: 0 } => self.resident = None,
+            State::Idle { ticks_left } => *ticks_left -= 1,
         }
         None
     }
@@ -274,7 +279,7 @@ impl Supervisor {
         let resident = self.resident.get_or_insert_with(|| Resident {
             job: (generation.job.clone(), role.job),
             process: self.starter.start(),
-            state: State::Idle { ticks: 0 },
+            state: State::Idle { ticks_left: 0 },
             patience_ticks: START_TICKS,
             earlier_calls: BTreeMap::new(),
         });

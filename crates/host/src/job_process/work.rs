@@ -212,7 +212,8 @@ impl Generations {
             if winds_up.is_none() {
                 host.threads.wait().await;
             }
-            FromJob::Stopped { winds_up }
+            let has_a_pass = host.winding_up.lock().as_ref().is_some_and(WindingUp::has_whole_layers);
+            FromJob::Stopped { winds_up, has_a_step: has_a_pass || host.lots.lock().has_shares() }
         }
     }
 }

@@ -90,6 +90,11 @@ impl Trainer {
 }
 
 impl Lots {
+    /// Whether any share is kept.
+    pub fn has_shares(&self) -> bool {
+        !self.0.lock().shares.is_empty()
+    }
+
     /// Frees the shares of `step` and of all earlier ones.
     pub fn forget_shares_up_to(&self, step: u64) {
         self.0.lock().shares.retain(|held| held.share.key.step > step);

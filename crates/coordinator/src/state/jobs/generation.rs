@@ -337,7 +337,11 @@ impl State {
 
     /// Orders the hosts that are still working for `generation` to stop, unless they have gone on to its heir.
     pub(super) fn dismiss(&mut self, Generation { id, members, .. }: &Generation, ending: &Ending) {
-        let goes_on = ending.spares_finished_work() && !self.jobs[&id.job].live.grant.is_empty();
+        let JobEntry { record, live } = &self.jobs[&id.job];
+        // A step on whole layers is worth the wait for a host that the job cannot do without.
+        let awaits_a_host =
+            live.steward.is_some() && record.wants_hosts() && matches!(ending, Ending::Lost(_));
+        let goes_on = ending.spares_finished_work() && (awaits_a_host || !live.grant.is_empty());
         let stop = if goes_on { protocol::Order::Interrupt } else { protocol::Order::Stop };
         if could_add_a_domain(self, &id.job, Instant::now()) {
             let entry = self.job(&id.job);

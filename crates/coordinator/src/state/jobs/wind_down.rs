@@ -33,7 +33,8 @@ const WAIT_MAX: Duration = Duration::from_secs(600);
 const WAIT_MAX_IF_NEEDED: Duration = Duration::from_secs(5);
 /// For the save of a finished step. A client waits 60 s for its answer.
 pub(crate) const PAUSE_WAIT_MAX: Duration = Duration::from_secs(20);
-/// For the update and the save that follow a pass.
+/// The update and the save that follow a pass take as long as so many moves of a host's state, and this much more.
+const MOVES_TO_SAVE: f64 = 2.0;
 const SAVE_SLACK: Duration = Duration::from_secs(5);
 /// The least that a hand-over costs, which the hosts that join must make up for.
 const HAND_OVER_STEPS: f64 = 0.05;
@@ -172,7 +173,9 @@ impl JobEntry {
     /// Whether hosts that must go by the `deadline` should leave their pass on whole layers now. That rules out a hand-over, and they
     /// could not save the step before it either.
     fn is_time_to_hand_in(&self, deadline: Instant, now: Instant) -> bool {
-        let ends_in_time = self.step_time().is_some() && self.next_step_ends_at(now) + SAVE_SLACK < deadline;
+        let save = SAVE_SLACK
+            + Duration::from_secs_f64(MOVES_TO_SAVE * state_move_s(&self.live, self.live.grant.len()));
+        let ends_in_time = self.step_time().is_some() && self.next_step_ends_at(now) + save < deadline;
         let is_in_next_step = |it: Computing| it.step == self.record.saved_step() + 1 && it.share_done < 1.0;
         !ends_in_time && self.live.health.computing().is_some_and(is_in_next_step)
     }
