@@ -29,11 +29,17 @@ fn machines(count: usize) -> Vec<HostShape> {
 
 #[test]
 fn only_spot_hosts_give_up_speed_to_deliver_their_sums() {
-    let (job, stable) = (job(ERNIE_21B, 128, &[]), machines(128));
+    let (job, stable) = (job(ERNIE_21B, 128, &["parallelism.whole_layers=false"]), machines(128));
     let spot = Vec::from_iter(stable.iter().map(|&host| HostShape { is_spot: true, ..host }));
     let [on_stable, on_spot] = [stable, spot].map(|hosts| Parallelism::choose(&job, &hosts));
     assert!(on_spot.delivery_bytes > 0 && on_spot.memory_bytes <= MEMORY_BYTES, "{on_spot:?}");
     assert!(on_stable.work.seconds(MachineSpeeds::ORDINARY) <= on_spot.work.seconds(MachineSpeeds::ORDINARY));
+}
+
+#[test]
+fn spot_hosts_get_whole_layers_too() {
+    let spot = Vec::from_iter(machines(128).into_iter().map(|host| HostShape { is_spot: true, ..host }));
+    assert!(Parallelism::choose(&job(ERNIE_21B, 128, &[]), &spot).has_whole_layers());
 }
 
 #[test]

@@ -49,6 +49,8 @@ const LOSS_COST: f64 = 0.04;
 const DELIVERING_STEP_S: f64 = 30.0;
 /// How long a spot host lasts in a pool that replaces 6% of them each hour.
 const SPOT_LIFE_S: f64 = 60_000.0;
+/// What one costs on whole layers, where only its own microbatches run again.
+const WHOLE_LAYERS_LOST_STEPS: f64 = 0.07;
 /// A pipeline runs at the pace of its slowest stage, and its cuts follow the hosts' speeds only so closely.
 const PIPELINE_COST: f64 = 1.08;
 
@@ -122,7 +124,9 @@ pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
     let order = |Candidate { parallelism: it, is_uneven, excess_bytes, overload }: &Candidate| {
         let most_stages = Reverse(asked.pipeline_stages.map(|_| it.pipeline_stages));
         let most_groups = Reverse(asked.expert_parallel_size.map(|_| it.groups.len()));
-        let cost = costs.with_losses(it.work, it.groups.len(), it.delivery_bytes);
+        let lost_steps =
+            if it.has_whole_layers() { WHOLE_LAYERS_LOST_STEPS } else { lost_steps(it.delivery_bytes) };
+        let cost = costs.with_losses(it.work, it.groups.len(), lost_steps);
         let is_unasked = asked.whole_layers == Some(true) && (!it.has_whole_layers() || *overload > 0.0);
         (*is_uneven, *excess_bytes, is_unasked, most_stages, overload.to_bits(), most_groups, cost.to_bits())
     };
@@ -139,6 +143,11 @@ pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
     let mut ranked = Vec::from_iter(best.into_values().chain(costs.of_whole_layers(&ranks)));
     ranked.sort_by_key(order);
     ranked
+}
+
+/// What the loss of a spot host costs its group, on any other placement.
+fn lost_steps(delivery_bytes: u64) -> f64 {
+    if delivery_bytes == 0 { 0.5 } else { 0.0 }
 }
 
 /// The dense weights that all of a group's hosts hold together, given those of each stage.
@@ -213,7 +222,7 @@ impl<'a> CostModel<'a> {
         };
         let (plain, plain_bytes, excess_bytes) = self.fit(grouping, &shapes, &work, 0);
         let wanted_bytes = shapes.values().map(|it| self.memory.delivery_bytes(it)).max().unwrap_or(0);
-        let cost = |plan, delivery_bytes| self.with_losses(work(plan), groups, delivery_bytes);
+        let cost = |plan, delivery_bytes| self.with_losses(work(plan), groups, lost_steps(delivery_bytes));
         let (memory, memory_bytes, delivery_bytes) = match self.fit(grouping, &shapes, &work, wanted_bytes) {
             (leaner, bytes, 0) if cost(leaner, wanted_bytes) <= cost(plain, 0) => {
                 let is_long = work(leaner).seconds(MachineSpeeds::ORDINARY) >= DELIVERING_STEP_S;
@@ -254,12 +263,12 @@ impl<'a> CostModel<'a> {
         }
     }
 
-    /// A step's seconds with what lost hosts add. Without deliveries, each spot host that goes takes half of its group's step with it.
+    /// A step's seconds with what lost hosts add, if each spot host that goes takes so many of its group's steps with it.
     /// Only such hosts can therefore make a plan give up speed for the memory that deliveries need.
-    fn with_losses(&self, work: StepWork, groups: usize, delivery_bytes: u64) -> f64 {
+    fn with_losses(&self, work: StepWork, groups: usize, lost_steps: f64) -> f64 {
         let seconds = work.seconds(MachineSpeeds::ORDINARY);
-        let losses = if delivery_bytes == 0 { self.spot_hosts as f64 * seconds / SPOT_LIFE_S } else { 0.0 };
-        seconds * (1.0 + (LOSS_COST + losses / 2.0) / groups as f64)
+        let losses = self.spot_hosts as f64 * seconds / SPOT_LIFE_S;
+        seconds * (1.0 + (LOSS_COST + losses * lost_steps) / groups as f64)
     }
 
     /// The fastest plan that fits every host, or else the leanest. Also returns the most that any host is expected
