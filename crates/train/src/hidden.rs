@@ -38,10 +38,9 @@ impl Boundary<'_> {
         let (address, [_, to]) = self.crossing(direction);
         if let (Some(dealing), Direction::Backward, true) =
             (&self.batch.dealing, direction, self.batch.is_training)
+            && !dealing.may_send_gradient(self.batch).await?
         {
-            if !dealing.may_send_gradient(self.batch).await? {
-                return Ok(());
-            }
+            return Ok(());
         }
         self.partners_in(to).try_for_each(|(rank, chunks)| {
             self.batch.peers.send(rank, address, parts.by_ref().take(chunks.len()).collect())

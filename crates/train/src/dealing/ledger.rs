@@ -172,8 +172,9 @@ impl Ledger {
     /// a span without a replica.
     pub fn leave_out(&mut self, rank: usize, heirs: Option<Vec<usize>>) -> bool {
         self.out.insert(rank);
-        let bereft = self.heirs.extract_if(.., |_, heirs| heirs.contains(&rank));
-        let mut lost = Vec::from_iter(bereft.map(|(origin, _)| Counted::By(origin)));
+        let bereft = self.heirs.iter().filter(|(_, heirs)| heirs.contains(&rank));
+        let mut lost = Vec::from_iter(bereft.map(|(&origin, _)| Counted::By(origin)));
+        self.heirs.retain(|_, heirs| !heirs.contains(&rank));
         match heirs.filter(|heirs| !heirs.iter().any(|heir| self.out.contains(heir))) {
             Some(heirs) => _ = self.heirs.insert(rank, heirs),
             None => lost.push(Counted::By(rank)),

@@ -2,8 +2,6 @@
 //!
 //! Invariant: it tells a host that the pass is complete only if it counts that host's sums.
 
-use std::collections::BTreeSet;
-
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -110,7 +108,7 @@ impl Steward {
             };
             Ok::<_, TrainError>((run, rank))
         };
-        let (mut deals, mut open) = (FuturesUnordered::new(), BTreeSet::from_iter(0..dealing.spans.len()));
+        let (mut deals, mut open) = (FuturesUnordered::new(), Vec::from_iter(0..dealing.spans.len()));
         let mut out = dealing.open.watch_out();
         loop {
             {
@@ -128,7 +126,7 @@ impl Steward {
                     let mut counted = hosts.filter(|rank| !ledger.out().contains(rank));
                     return counted.try_for_each(|rank| dealing.request(rank, &word));
                 }
-                for span in open.extract_if(.., |&span| ledger.has_all(span) && ledger.out().is_empty()) {
+                for span in open.extract_if(.., |&mut span| ledger.has_all(span) && ledger.out().is_empty()) {
                     let mut replicas = dealing.spans[span].replicas.iter();
                     replicas.try_for_each(|it| dealing.request(it.rank, &Request::HasAll { span }))?;
                 }

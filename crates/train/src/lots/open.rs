@@ -202,7 +202,7 @@ impl<'a> Lot<'a> {
     pub async fn release(&self, batch: &Batch<'_>, replicas: &Replicas, bucket: Bucket) {
         self.has_adopted.wait().await;
         let is_guarded = self.keeper_if_delivered().is_some() && !planted(Bug::LotCopiedAfterTheReduction);
-        if is_guarded && replicas.has_sums(batch.context, &batch.model, bucket).await {
+        if is_guarded && replicas.has_sums(batch.context, batch.model, bucket).await {
             // The reduction counts as one more turn, which no delivery may include.
             self.gates.enter(bucket.index(), self.given_up.len()).await;
         }

@@ -127,8 +127,9 @@ impl Link {
     /// Drops the messages that nobody has asked for and the waits that were cancelled, as far as they `are_stale`.
     pub fn discard(&self, are_stale: impl Fn(Envelope) -> bool) {
         let State { inbox, inbox_bytes, receivers, .. } = &mut *self.state.lock();
-        let stale = inbox.extract_if(.., |&envelope, _| are_stale(envelope));
-        *inbox_bytes -= stale.map(|(_, parts)| total_bytes(&parts)).sum::<u64>();
+        let stale = inbox.iter().filter(|(envelope, _)| are_stale(**envelope));
+        *inbox_bytes -= stale.map(|(_, parts)| total_bytes(parts)).sum::<u64>();
+        inbox.retain(|&envelope, _| !are_stale(envelope));
         receivers.retain(|&envelope, receiver| !(receiver.is_closed() && are_stale(envelope)));
     }
 
