@@ -50,14 +50,50 @@ Each keeps its stripe as a share of its own, and adds nothing to its sums. A str
 But most of their gradients are waiting for credit in the second layer, and the first layer's inputs are only tokens. So a gradient that has waited for a second asks for bids, and goes to a replica with a third of the holder's queue, which repeats the forward pass.
 The same saves the replay of what a lost replica of the first layer had in flight.
 
-MEASUREMENTS
+## Measurements
+
+### Exactness
+
+A test runs random small jobs on 9 to 16 hosts with the real engine, and with steering, capacities, rerouting, adapters and tied embeddings. Up to three hosts are killed, falsely suspected or given a notice, and each survivor hears of that at a time of its own.
+Of 973 such jobs, all that ended had one host's digest, and one hung ([below](#what-went-wrong)). In 338 of the first 400 the next generation computed nothing. We did not sort the others by cause: the test also takes rank 0, last replicas, and hosts whose weights are under way.
+
+### In virtual time
+
+The real pass ran a tiny model on a paused clock, as for [dealing](dealing.md#in-virtual-time) ([the patch](replay-in-virtual-time.patch)). **Dealing, routing and the ledger are the shipped code, and all costs are modelled.**
+The times end when the pass is complete, so they leave out the weights, the reduction and the change of generation. A loss is known after 6 s. Each figure is one run of one seed, and on a shorter line seeds differed by up to 13%.
+
+These have 128 hosts, 28 layers, 1,024 microbatches and 384 in flight. The clean pass takes 540 s, of which the mean host computes for 409.
+
+| What happens | Replays | More work for the mean host, s | Longer by, s | Before the limit was raised |
+|---|---|---|---|---|
+| Rank 32 is lost after 150 s | 84 | 23 | 27 | |
+| Rank 3, of the first layer, after 300 s | 54 | 18 | 20 | 31 |
+| Rank 45 after 300 s | 181 | 48 | 71 | |
+| Rank 64 after 300 s | 183 | 45 | 81 | 165 |
+| Rank 100 after 450 s | 258 | 52 | 124 | |
+| Rank 64 has a notice after 300 s, and has handed in its sums 19 s later | 43 | 10 | 12 | 21 |
+
+- The five sudden losses cost 65 s on average, or 12% of the pass, and the notice 2%. With half of each, and one change in 470 s, that is **8% by calculation,** before what a change of generation costs. So 90% is within reach, with little to spare.
+- A late loss is the dearest. Its layer has the most to do again, and no time is left in which its neighbours could help.
+- When the first layer's fastest replica falls to 0.45 of its speed after 380 s, the pass takes 571 s without repeats and **547 s with them.** Six visits were repeated.
+  With 7 or 14 layers they gained nothing, since a replica then holds few more microbatches than it has credit for.
+
+**The load limit.** These have 64 hosts and 14 layers, and one of three neighbours is lost after 200 s. The clean pass takes 389 s, and a loss adds 25 s of work.
+
+| Longer by, s | Rank 30 | Rank 31 | Rank 32 |
+|---|---|---|---|
+| With the usual limit | 69 | 113 | 73 |
+| If replays that add nothing are no load | 44 | 92 | 73 |
+| With no limit after the loss | 31 | 38 | 31 |
+
+What ships counts no such replays, and raises the limit by a quarter, so that a far faster host still cannot take everything. Without any limit the clean pass took 374 s, so part of the last row's gain is not the loss's.
 
 ## What went wrong
 
-- **The load limit tripled the cost of a loss,** as the table shows. We had thought of it as a matter between fast and slow hosts. The excess of earlier steps now outlives the generation, or a loss in every step would break the load promise.
+- **The load limit doubled the cost of a loss,** as the table shows. We had thought of it as a matter between fast and slow hosts. The excess of earlier steps now outlives the generation, or a loss in every step would break the load promise.
 - **The book would have taken half a gigabyte** on rank 0, and as much again for the share. We had guessed 2 kB for a partition's progress, and it has every expert's margins, which is 20 kB by calculation.
   Once a microbatch has been routed, the book keeps only the biases that it used.
-- A host that had sealed its share waited for a link that was still being opened to one that had left. One of 1,000 random jobs hung in that way, since meshes inside a process have no timeouts.
+- A host that had sealed its share waited for a link that was still being opened to one that had left. One of the random jobs hung in that way, since meshes inside a process have no timeouts.
 - We first planned to change owners inside the generation, with holes in the collectives. Letting the next generation finish the step needs neither, and also covers a loss during the reduction.
 
 ## What is missing
