@@ -1,0 +1,66 @@
+# On whole layers the pass goes on, and the next generation finishes the step
+
+## The problem
+
+On whole layers any lost host cost the step so far. abyss has steps of about 800 s, and under the target's churn it loses a machine every 470 s, so a loss may cost about 45 s.
+A restart that keeps the survivors' sums is modelled at 70% of the clean goodput, since the line drains and fills again. So the pass itself must go on. [Replay](../step/replay.md) does that within the pass.
+This entry is about the rest: who says that a host is out, who takes over its checkpoint chunks, and how the step is updated, saved and committed without it.
+
+On 128 machines a finished step of 1,114 s [was also lost](../step/where-the-time-goes.md#with-whole-layers) to one failed link before its commit. Nothing had malfunctioned. Any fault ended the generation, the next began from the last commit,
+and whole layers kept no lots. The hosts still had the updated state, but `Resident` is believed only where it has a manifest's hash, and that step had no manifest. A reported link also always has one of its ends left out,
+even if the probes pass, so that host's chunks would have been missing in any case. Why the link failed is still unknown.
+
+## The options
+
+Only the last was built. The others were weighed on paper.
+
+| Option | Why not |
+|---|---|
+| Change the owners within the generation | Gradient trees, collectives, copysets, log holders, drop logs and the manifest's writer are all by rank, and each would need holes. The commit would need a second fence, for ranks. A hand-over would still have to follow, for the placement. |
+| Prepare a successor, and hand over at the step's end | A successor inherits a step that its predecessor saves, and that one has lost owners and partners. |
+| Commit the updated state from the survivors' memory | The lost host's update is gone, and needs the whole gradient of its chunks. |
+| **Start the next generation at once, and let it wait for the old pass** | Chosen. |
+
+It is how [lots](../step/lots.md) already outlive a generation, so it adds no tenth way of surviving a change, and no safety argument. The next generation is an ordinary one. Its number is the fence, its placement has the new owners
+and any newcomer, and it loads the lost chunks with their logs while the pass runs. The saver, the manifest and the compare-and-swap are untouched, and no order or report was added.
+
+**The price** is paid once in each step that loses a host, however many it loses. The sums leave only after the pass, where they would have overlapped its drain. The state is hashed again, and the next step sends whole weights in place of differences.
+By calculation that is 20 to 30 s for abyss, mostly for 2.3 GB of sums on each link.
+
+## Who is out
+
+We first meant the leader's order to name the lost hosts. But a host can be lost between two generations, restart under its name, or give up its pass and stay alive, and a new leader knows nothing of an old pass.
+So each generation *calls the roll* as it begins: every host says in which pass it is, whom it has put out, and which of its links have failed. That one gather covers all those cases, and a frozen host that wakes.
+It costs the time until the next generation starts, which was 0.1 to 0.2 s on one machine. A link that fails while a generation waits is reported as that generation's fault, which brings the next roll call.
+
+A wrong verdict costs only time, since the step is saved only if its lists have each microbatch once in each layer. A host that returns with a share which has been replaced is left out by the generations that each share names.
+
+## The window before the commit
+
+Every pass keeps its shares until the commit. A host that is lost then has taken its share along, and the pass is gone. The next generation runs a new one for what the other shares lack, with the old steward's routes.
+That refills the line, and is the 150 s that the model assumed. Its hosts keep no optional activations, since the shares need that memory.
+
+## Notices
+
+The leader orders a hand-in only if the step cannot end and be saved in time for a hand-over, and only once the step before is committed, since the leaver closes its links. It takes those closed links as the sign that the leaver is done,
+and not as a fault. The leaver's state is in the saved step, so nothing else moves.
+
+## Measurements
+
+FIGURES
+
+## What went wrong
+
+- **A complete pass was taken for a failed link.** Hosts close their links once they have sealed their shares. Slower ones reported that, the leader took the second fault in a row for a dead link, and a sound host was left out with its share.
+  A closed link now counts only if the steward's last word has not come 2 s later.
+- **A leader that was lost together with a host cost the step,** since the next one stopped what it could not adopt. It now interrupts that. A host therefore keeps its doubts about arithmetic through an order to stop, which may not have reached the others.
+- **Steps were never timed** where each lost a host, since only two commits of one generation counted. Such a step's record now has the seconds of all its generations, and those set the usual time and the hosts' speeds.
+- **The benchmark's first notices did nothing.** Its hosts planned for 25 s and were killed after 6.
+
+## What is missing
+
+- A newcomer computes only from the next step on. The model gives 93% with and without a spare, so joining a running pass was not built.
+- The loss of rank 0 or of a layer's only replica costs the step, and so does a loss while the weights are sent. Of a lone failed link with rank 0, the other end is left out. The planner does not insist on two replicas.
+- The sums of a bucket could leave as soon as the new generation has started and its layer is complete. That would save most of the price above.
+- Nothing was deleted. Wide stages and ocean still need lots and deliveries. One group without deliveries still loses its step to a fault before the commit.
+- With `save.every` above 1, only the pass of the first unsaved step goes on.
