@@ -39,7 +39,7 @@ fn only_spot_hosts_give_up_speed_to_deliver_their_sums() {
 #[test]
 fn spot_hosts_get_whole_layers_too() {
     let spot = Vec::from_iter(machines(128).into_iter().map(|host| HostShape { is_spot: true, ..host }));
-    assert!(Parallelism::choose(&job(ERNIE_21B, 128, &[]), &spot).has_whole_layers());
+    assert!(Parallelism::choose(&job(ERNIE_21B, 128, &NEW), &spot).has_whole_layers());
 }
 
 #[test]
