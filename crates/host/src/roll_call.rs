@@ -12,6 +12,9 @@ use trimtab_protocol::Fault;
 use crate::faults::link_fault;
 use crate::saver::{decode, encode};
 
+/// A pass that has lost more than one host in so many begins again. What is left of its line would be slow, and far from level.
+const OUT_ONE_IN_MAX: usize = 3;
+
 /// From a host that is in a pass of the step which the generation is to take. All ranks are those of the pass.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Answer {
@@ -22,6 +25,8 @@ pub(super) struct Answer {
     pub out: BTreeSet<usize>,
     /// The others to which its link has failed.
     pub broken_links: Vec<usize>,
+    /// Whether it has only its share left to seal. Those that have done so no longer answer.
+    pub is_complete: bool,
 }
 
 /// The pass that goes on.
@@ -60,9 +65,12 @@ fn decide(mut answers: Vec<Answer>) -> Option<Verdict> {
         // No pass goes on without its rank 0.
         match most_frequent(broken.iter().flatten().copied().filter(|&rank| rank != 0)) {
             Some(rank) => out.insert(rank),
-            None => return Some(Verdict { mesh_id, out }),
+            None => break,
         };
     }
+    // Without its rank 0 it ends by itself, and that may have been the first to seal its share.
+    let is_ending = out.contains(&0) || answers.iter().any(|it| it.is_complete);
+    (is_ending || OUT_ONE_IN_MAX * out.len() <= answers[0].size).then_some(Verdict { mesh_id, out })
 }
 
 fn most_frequent<T: Ord>(items: impl Iterator<Item = T>) -> Option<T> {
@@ -75,30 +83,42 @@ fn most_frequent<T: Ord>(items: impl Iterator<Item = T>) -> Option<T> {
 mod tests {
     use super::*;
 
-    fn out(answers: &[(u128, usize, &[usize], &[usize])]) -> Option<Vec<usize>> {
-        let answer = |&(mesh_id, rank, out, broken): &(u128, usize, &[usize], &[usize])| Answer {
-            mesh_id,
-            size: 4,
+    /// Who is out of a pass of six hosts, which all answer alike but for the `change`.
+    fn out(change: impl FnOnce(&mut Vec<Answer>)) -> Option<Vec<usize>> {
+        let answer = |rank| Answer {
+            mesh_id: 1,
+            size: 6,
             rank,
-            out: out.iter().copied().collect(),
-            broken_links: broken.to_vec(),
+            out: BTreeSet::new(),
+            broken_links: Vec::new(),
+            is_complete: false,
         };
-        decide(answers.iter().map(answer).collect()).map(|verdict| verdict.out.into_iter().collect())
+        let mut answers = (0..6).map(answer).collect();
+        change(&mut answers);
+        decide(answers).map(|verdict| verdict.out.into_iter().collect())
     }
 
     #[test]
     fn a_host_is_out_if_it_is_absent_or_in_another_pass_or_was_out_before() {
-        assert_eq!(out(&[]), None);
-        assert_eq!(out(&[(1, 0, &[], &[3]), (1, 1, &[], &[]), (2, 2, &[], &[])]), Some(vec![2, 3]));
-        let returned =
-            [(1, 0, &[2][..], &[][..]), (1, 1, &[], &[]), (1, 2, &[], &[0, 1, 3]), (1, 3, &[], &[])];
-        assert_eq!(out(&returned), Some(vec![2]));
+        assert_eq!(out(Vec::clear), None);
+        assert_eq!(out(|it| it.truncate(5)), Some(vec![5]));
+        assert_eq!(out(|it| it[2].mesh_id = 2), Some(vec![2]));
+        assert_eq!(out(|it| (it[0].out, it[2].broken_links) = ([2].into(), vec![0, 1, 3])), Some(vec![2]));
     }
 
     #[test]
     fn few_hosts_are_put_out_for_broken_links_and_never_rank_0() {
-        let with = |links: [&'static [usize]; 4]| out(&[0, 1, 2, 3].map(|it| (1, it, &[][..], links[it])));
-        assert_eq!(with([&[], &[2, 3], &[1], &[]]), Some(vec![1]));
-        assert_eq!(with([&[1, 2], &[0], &[], &[]]), Some(vec![1, 2]));
+        assert_eq!(out(|it| (it[1].broken_links, it[2].broken_links) = (vec![2, 3], vec![1])), Some(vec![1]));
+        assert_eq!(out(|it| it[0].broken_links = vec![1, 2]), Some(vec![1, 2]));
+    }
+
+    #[test]
+    fn a_pass_that_has_lost_over_a_third_is_given_up_unless_it_is_complete() {
+        assert_eq!(out(|it| it.truncate(3)), None);
+        let is_sealing = |answers: &mut Vec<Answer>| {
+            answers.truncate(3);
+            answers[1].is_complete = true;
+        };
+        assert_eq!(out(is_sealing), Some(vec![3, 4, 5]));
     }
 }

@@ -92,6 +92,7 @@ impl WindingUp {
             rank: self.role.rank,
             out: self.out.clone(),
             broken_links: self.control.open.broken_links(),
+            is_complete: self.control.open.is_complete(),
         })
     }
 

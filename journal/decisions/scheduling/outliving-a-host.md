@@ -55,6 +55,8 @@ FIGURES
   A closed link now counts only if the steward's last word has not come 2 s later.
 - **A leader that was lost together with a host cost the step,** since the next one stopped what it could not adopt. It now interrupts that. A host therefore keeps its doubts about arithmetic through an order to stop, which may not have reached the others.
 - **Steps were never timed** where each lost a host, since only two commits of one generation counted. Such a step's record now has the seconds of all its generations, and those set the usual time and the hosts' speeds.
+- **The load promise.** A job went from five hosts to three within a step, one of those computed a whole layer, 1.5 times the mean, and it left before later steps could make up for that. A pass that has lost over a third of its hosts now begins again.
+  After smaller losses a host that leaves at once can still end above 1.3. Lots are discarded for that, but here it would discard most steps that lose a host.
 - **The benchmark's first notices did nothing.** Its hosts planned for 25 s and were killed after 6.
 
 ## What is missing

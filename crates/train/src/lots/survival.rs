@@ -43,6 +43,11 @@ impl OpenLot {
         broken.borrow().iter().map(|error| error.peer).filter(is_awaited).collect()
     }
 
+    /// Whether its steward has said that every layer has every microbatch.
+    pub fn is_complete(&self) -> bool {
+        self.0.outages.is_complete.load(Relaxed)
+    }
+
     pub(crate) fn note_complete(&self) {
         self.0.outages.is_complete.store(true, Relaxed);
     }
