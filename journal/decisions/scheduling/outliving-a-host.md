@@ -47,7 +47,8 @@ and not as a fault. The leaver's state is in the saved step, so nothing else mov
 
 ## Measurements
 
-FIGURES
+**On 32 machines** with seven layers of abyss, 12 of them stable, one run of an early build had steps of about 200 s. The step in which a machine was destroyed took 251 s and ran 56 of 256 microbatches again, and its experts served after 12.2 s.
+The step with a notice took 248 s. The first two digests were compared with the clean run's, and were equal. Nearly all of the cost was the short layer, whose remaining replicas were saturated to the end while all others idled.
 
 ## What went wrong
 
@@ -61,7 +62,8 @@ FIGURES
 
 ## What is missing
 
-- A newcomer computes only from the next step on. The model gives 93% with and without a spare, so joining a running pass was not built.
+- A newcomer computes only from the next step on. The model gives 93% with and without a spare, so joining a running pass was not built. The machines disagree with the model:
+  a newcomer or a neighbour that takes up the short layer within the step is the largest gain left.
 - The loss of rank 0 or of a layer's only replica costs the step, and so does a loss while the weights are sent. Of a lone failed link with rank 0, the other end is left out. The planner does not insist on two replicas.
 - The sums of a bucket could leave as soon as the new generation has started and its layer is complete. That would save most of the price above.
 - Nothing was deleted. Wide stages and ocean still need lots and deliveries. One group without deliveries still loses its step to a fault before the commit.
