@@ -198,3 +198,18 @@ fn forward_products_may_have_longer_spans_than_backward_ones() {
         assert!((loss / rig().step().loss - 1.0).abs() < 0.01, "{forward_factors:?}");
     }
 }
+
+#[test]
+fn windows_biases_linear_attention_and_further_norms_take_all_of_them() {
+    for config in [windowed_sizes(), linear_sizes(), sandwich_sizes()] {
+        let config = ModelConfig { seq_len: 600, expert_width: 590, ..config };
+        let rig = |shortcuts| cheap_rig(&config, 1, shortcuts, Path::chosen());
+        let (plain, cheap) = (rig(Shortcuts::default()).step(), rig(ALL).step());
+        assert!((cheap.loss / plain.loss - 1.0).abs() < 1e-3, "{:?}", config.family);
+        for vector in 0..plain.gradients.len() {
+            let error = relative_error(&cheap.gradient(vector), &plain.gradient(vector));
+            assert!(error < 0.15, "{:?}, vector {vector}: {error}", config.family);
+        }
+        assert!(Rig { recompute: true, ..rig(ALL) }.step() == cheap, "{:?}", config.family);
+    }
+}
