@@ -55,7 +55,7 @@ The same saves the replay of what a lost replica of the first layer had in fligh
 ### Exactness
 
 A test runs random small jobs on 9 to 16 hosts with the real engine, and with steering, capacities, rerouting, adapters and tied embeddings. Up to three hosts are killed, falsely suspected or given a notice, and each survivor hears of that at a time of its own.
-Of 973 such jobs, all that ended had one host's digest, and one hung ([below](#what-went-wrong)). In 338 of the first 400 the next generation computed nothing. We did not sort the others by cause: the test also takes rank 0, last replicas, and hosts whose weights are under way.
+Of 969 such jobs, all that ended had one host's digest, and two hung ([below](#what-went-wrong)). With the fix, those two (seeds 1173 and 2394) and the first 400 passed. In 338 of the first 400 the next generation computed nothing. We did not sort the others by cause: the test also takes rank 0, last replicas, and hosts whose weights are under way.
 
 ### In virtual time
 
@@ -93,12 +93,14 @@ What ships counts no such replays, and raises the limit by a quarter, so that a 
 - **The load limit doubled the cost of a loss,** as the table shows. We had thought of it as a matter between fast and slow hosts. The excess of earlier steps now outlives the generation, or a loss in every step would break the load promise.
 - **The book would have taken half a gigabyte** on rank 0, and as much again for the share. We had guessed 2 kB for a partition's progress, and it has every expert's margins, which is 20 kB by calculation.
   Once a microbatch has been routed, the book keeps only the biases that it used.
-- A host that had sealed its share waited for a link that was still being opened to one that had left. One of the random jobs hung in that way, since meshes inside a process have no timeouts.
+- A host that had sealed its share waited for a link that was still being opened to one that had left. Two of the random jobs hung in that way, since meshes inside a process have no timeouts.
 - We first planned to change owners inside the generation, with holes in the collectives. Letting the next generation finish the step needs neither, and also covers a loss during the reduction.
 
 ## What is missing
 
 - **A newcomer computes only from the next step on.** It would need a place in a running mesh and a layer's weights. Hosts of two layers shift the load along the line instead, and the tables bound what it could gain: the time beyond the extra work.
+  On 32 machines, before the limit was raised, a loss made a step of about 200 s take 251 and a notice 248, and the short layer was saturated to the end.
+  A neighbour could take that layer up from a replica's working copies. It needs 5.2 GB, a stage that can be loaded late in `LoadedModel`, and a word from the steward that adds it to the span's replicas.
 - The ring of the cross-check is not mended, so the host before a lost one is unchecked for the rest of the pass. It makes up for those samples later.
 - An heir that leaves does not pass its stripes on, so the first leaver's microbatches then run again.
 - Only the first layer's visits can be repeated. Other layers would have to keep their outputs.
