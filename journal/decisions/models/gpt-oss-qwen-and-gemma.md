@@ -44,6 +44,7 @@ We did not change the engine's interface. A pass keeps three small vectors and b
 
 The cap on the logits needed no backward pass. The exponentials that wait for it are multiplied by the cap's slope, and a sample of those stays unbiased.
 `layer_scalar` is a buffer in transformers, so the optimizer skips it. From random weights `router.scale` starts at the root of the width, and not at 1, so that the router has the inputs of any other family's.
+A published scale may be anything, so a steered job [fits the absorbed bias](../../bugs/pytorch/e16-a-bias-that-transformers-skips.md#how-it-was-built) to the router's inputs, as the PyTorch engine does.
 
 ## Checking it
 
@@ -60,6 +61,14 @@ These are the distances of its logits in float32 from those in float64:
 
 A head that forgets at once outputs its own value times one dot product, and the norm of that is nearly a sign. The random models now have the second form, and the tolerances are as they were. We changed both things together.
 Seeds 2 and 3, which CI does not take, still stray by 5.5e-5 and 2e-4 from themselves.
+
+The comparisons with transformers use floats. With the default arithmetic, a model 256 wide had these held-out losses after 30 steps from random weights, on one seed. That rules out a gross error, and is no study of loss.
+
+| Family | Default | In f32 |
+|---|---|---|
+| gpt-oss | 6.4227 | 6.4225 |
+| Qwen3.5 | 6.1242 | 6.1260 |
+| Gemma 4 | 6.6829 | 6.7201 |
 
 Three things in transformers are easy to miss. Gemma's whole class cannot run without a `pad_token_id`. Qwen's cache cannot if no layer has keys, so a new model's last layer has full attention.
 And PEFT does not translate names between a whole class and its language model: it warns, and leaves the adapters at zero. We read either form, and export full paths, on which PEFT fails for the wrong class.
