@@ -25,6 +25,15 @@ A LoRA step's eight threads waited for 40 to 41% of their time, and now wait for
 **[The cheaper rules](cheaper-formats.md) do gain 11 to 17% on reef,** once the evaluation is left out. Earlier rounds counted it, and rule 512 makes it dearer, which may be why they showed nothing. **On ocean they still show no gain.**
 Its largest products, attention's projections forward and its scores at a head's width of 64, keep 16 bits under every rule. We did not test whether that is the whole reason.
 
+With [the longer spans](longer-spans.md) too, at `f115d367`, the first four jobs ran again in the same way, and their digests agreed likewise.
+
+| Tokens a second | `79db17ff` | `f115d367` | Ratio, by round |
+|---|---|---|---|
+| tide-8 | 144,324; 146,528; 135,906 | 106,823; 102,576; 107,828 | **0.74, 0.70, 0.79** |
+| reef | 3,329; 3,056; 3,564 | 2,911; 2,854; 3,267 | **0.87, 0.93, 0.92** |
+| The same with `rules = 0` | 3,362; 3,131; 3,576 | 2,594; 2,486; 2,982 | 0.77, 0.79, 0.83 |
+| ocean's slice | 6,251; 5,687; 6,391 | 5,364; 5,290; 6,175 | **0.86, 0.93, 0.97** |
+
 ## What each change gains
 
 These are samples after the first saved step, with both programs at once on four overloaded cores of an Ice Lake. The crates that compute had a release build's settings. reef had two layers and a part of its words.
@@ -40,6 +49,16 @@ Code that did not change took 2%, 6% and 0% fewer samples in the new program, so
 | All of a step | 36,824 to 34,559 | 39,590 to 35,483 | 38,261 to 36,864 |
 
 A tag that is computed wrongly now fails at its reader, so the step is refused without blame, where a second run had blamed the sender.
+
+## Flipped bits
+
+The method was [the earlier one](../../bugs/arithmetic/e11-e12-e13-unchecked-arithmetic.md): one bit of one vector register in each run, on three hosts with VNNI. The program had this entry's changes, and not the longer spans.
+Of the runs, 100 had a width of 512, and so the cheaper rules.
+
+| The thread was in | Flips | Wrong step saved | Step repeated, where we counted that |
+|---|---|---|---|
+| The integer kernel | 268 | 0 | 58 of 131 |
+| Other vector arithmetic | 309 | 0 | 24 of 169 |
 
 ## What went wrong
 
