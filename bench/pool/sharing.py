@@ -7,6 +7,7 @@ leader is killed halfway. A user's share is their time on hosts, as the queue sh
 
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -40,7 +41,8 @@ class SharingTrial:
     def queue(self) -> list[dict[str, Any]]:
         return trimtab("queue", env=self.cluster.env())
 
-    def set_up(self) -> None:
+    def set_up(self) -> list[dict[str, str]]:
+        """Returns an environment for each job that has yet to be submitted."""
         endless = self.job_file(10_000_000)
         envs = [self.add_user(user, "--weight", weight) for user, weight in WEIGHTS.items()]
         greedy = self.add_user("greedy", "--weight", 1000, "--max-hosts", HOST_CAP)
@@ -54,7 +56,11 @@ class SharingTrial:
         wait_until(lambda: len(self.queue()[0]["hosts"]) == RESERVED_HOSTS)
         for seed in range(DISK_JOBS):
             trimtab("submit", self.job_file(5, seed), "--hosts", 2, "--no-wait", env=hoarder)
-        for env in [greedy] * 3 + envs:
+        return [greedy] * 3 + envs
+
+    def submit_endless_jobs(self, envs: list[dict[str, str]]) -> None:
+        endless = self.job_file(10_000_000)
+        for env in envs:
             trimtab("submit", endless, "--hosts", 4, "--no-wait", env=env)
 
     def watch(self, seconds: float) -> None:
@@ -76,9 +82,11 @@ class SharingTrial:
         self.most_bytes = max(self.most_bytes, users["hoarder"]["disk_bytes"])
 
     def run(self, seconds: float) -> list[Figure]:
-        with self.cluster:
-            self.set_up()
+        with self.cluster, ThreadPoolExecutor(1) as thread:
+            # The first users run while the last submit, and the pool remembers that too.
+            submitting = thread.submit(self.submit_endless_jobs, self.set_up())
             self.watch(seconds / 2)
+            submitting.result()
             self.note_disk()
             kill(self.cluster.leaders())
             self.watch(seconds / 2)
@@ -86,6 +94,7 @@ class SharingTrial:
             jobs = self.queue()
         shares = [self.host_seconds[user] / weight for user, weight in WEIGHTS.items()]
         mean = sum(shares) / len(shares)
+        print("shares over weights, by user:", *(f"{share / mean:.2f}" for share in shares))
         held_back = sum("--max-disk-gib" in (job["reason"] or "") for job in jobs)
         print(
             f"the reserved job had {sorted(map(len, self.reserved_sets))} hosts, and is in generation {jobs[0]['generation']}"
