@@ -79,4 +79,4 @@ One first step of abyss took 1,114 s on 128 Zen 4 VMs whose threads peaked at 17
 **The measurement was not run on those machines,** so the estimate is within 25% there only if it would have lain between about 110 and 190.
 
 The fewest hosts are those that the scheduler would run the job on: 35 of 25 GiB, where the JSON used to say 2. Churn is modelled. A step that restarts whole takes (e^x − 1) / x times as long at x losses a step,
-and with [deliveries](deliveries.md) a loss costs a fifth of a step, which is that entry's estimate for abyss. Submitting a job no longer works out an estimate that nobody reads.
+and with [deliveries](deliveries.md) a loss costs a fifth of a step, which is that entry's estimate for abyss. On whole layers it costs what the planner assumes. Submitting a job no longer works out an estimate that nobody reads.

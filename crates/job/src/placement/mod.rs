@@ -155,6 +155,7 @@ impl Parallelism {
     /// The share of a job's time that goes into work that is done again, if so many hosts are lost in the time of one step.
     pub fn share_lost(&self, losses_per_step: f64) -> f64 {
         let slowdown = match (self.delivery_bytes, self.groups.len()) {
+            _ if self.has_whole_layers() => 1.0 + losses_per_step * cost::WHOLE_LAYERS_LOST_STEPS,
             // A step ends only once it has run through without a loss.
             (0, 1) if losses_per_step > 0.0 => losses_per_step.exp_m1() / losses_per_step,
             (0, groups) => 1.0 + losses_per_step / 2.0 / groups as f64,

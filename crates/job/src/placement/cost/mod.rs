@@ -50,7 +50,7 @@ const DELIVERING_STEP_S: f64 = 30.0;
 /// How long a spot host lasts in a pool that replaces 6% of them each hour.
 const SPOT_LIFE_S: f64 = 60_000.0;
 /// What one costs on whole layers, where only its own microbatches run again.
-const WHOLE_LAYERS_LOST_STEPS: f64 = 0.07;
+pub(super) const WHOLE_LAYERS_LOST_STEPS: f64 = 0.07;
 /// A pipeline runs at the pace of its slowest stage, and its cuts follow the hosts' speeds only so closely.
 const PIPELINE_COST: f64 = 1.08;
 
