@@ -44,4 +44,13 @@ A fork's first files and a restore are not checked, but the first are links, and
 ## The trial
 
 On the model pool, forty users with weights of 1, 2 and 4 are within 10% of their shares after half an hour with two changes of leader, on 32 and on 128 hosts, and a reserved job beside them never changes hosts.
-`bench/pool/trial.py --sharing` does the like with real processes.
+`bench/pool/trial.py --sharing` does the like with real processes: 32 hosts, of which 8 are reserved and 4 go to a user at their cap, for 900 s with the leader killed halfway.
+**Both runs so far missed the 10%.** All processes shared three cores of a crowded machine.
+
+| Run | Worst share over weight, from the mean | The reserved job | Caps |
+|---|---|---|---|
+| Counted from the last submission | **17%** | Always its 8 hosts, in one generation | 4 of 4 hosts, and 72% of the disk. 28 jobs named the cap. |
+| Counted from the first, at a load of up to 200, and on one core for the last three minutes | **105%**, with 14 users within 10% | The same | The same, but **no job named the cap** in the last answer. We do not know why. |
+
+A user of weight 1 is due only about 110 s on hosts in that time, and a job keeps its hosts for five times its first step. On one core the starts fell from about 20 a minute to under 10, so a single turn
+was as long as such a share. We take that for the cause, and have not shown it. The trial should be run on idle cores.
