@@ -75,7 +75,7 @@ A link carried 140 MB/s and the median pair 40, with a spread of 0.55 in the log
 | With the same stragglers | 928 | 808 |
 
 The event model has the same sign there, with 43.5 tokens/s against 46.7. The cause was not found. Some hosts went to their load limit, so we suspect that a bid cannot see which layer is short of hosts.
-Bids might lean toward the planned shares. That, and 128 hosts, are the next things to try.
+It has [since turned into a gain](causal-pieces.md#dealing-looked-at-again), and bids that lean toward the planned shares did not help.
 
 These have two seeds each, and the second step's seconds are given before and after the change.
 
