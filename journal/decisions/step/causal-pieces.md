@@ -117,8 +117,9 @@ Virtual time leaves out the kept values that their memory displaces, which is ab
 
 With the patch, the simulator's `pipelines_of_whole_layers_pass` fails in seed 5: one host has 1.5 times the mean load in layer 1. That job is too short for pieces, so only the order of messages differs.
 The steward sends a visit's room before its grant, a routing leader receives the room beside its rounds, and a visit's sending and receiving are polled beside its work.
-The same seed had failed with 1.75 times the mean while replay was being built, without this patch. So we suspect a weakness of the load limit after a loss, which another order of messages uncovers. It was not looked into.
-That must be found and fixed first, and then the whole suite must run, which it has not.
+The same seed had failed with 1.75 times the mean while replay was being built, without this patch. What fails is the check of a single layer, and not that of a host's sum, which the dealer limits.
+The checker applies it where a record looks as if the layer's hosts were due equal shares (`equal_holders` in `chaos/src/history/load.rs`), which replicas that are dealt to are not. So the test may be what is wrong. That is from reading alone.
+The cause must be found and fixed first, and then the whole suite must run, which it has not.
 
 The patch's own tests pass: random pipelines with steering, capacities, adapters, recomputing and samples have one host's digests, also when hosts are lost between two pieces. No test shows that a credit is taken back.
 The planner's estimate knows nothing of pieces. If the patch is given up, `InPieces` should go with it, and rule 4096 should be given to no new job.
