@@ -12,3 +12,4 @@
 | [SP9](sp9-samples-carried-their-weights.md) | A job with `checks.one_in = 1` passed its memory limit. |
 | [E42](e42-a-deep-pipeline-serves-late.md) | **Open.** A deep pipeline's last experts serve more than 30 s after a loss. |
 | [A head without a lull](a-head-without-a-lull.md) | A pipeline's save waited for the whole next step. |
+| [A visit listed before its gradient](a-visit-listed-before-its-gradient.md) | A loss cost the whole step if the experts had kept no rows of a microbatch in flight. |

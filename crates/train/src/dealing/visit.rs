@@ -3,8 +3,8 @@
 //! A visit is given up when the gradient will never come from above, or its hidden states will never come from below. One
 //! that has them goes on without the host below, since its own span may lack the microbatch.
 //!
-//! Invariant: a visit adds nothing until it has turned back, and is never given up afterwards. Its accounts count only if its
-//! gradients do. So a host's sums, its lists and its accounts always cover the same microbatches.
+//! Invariant: a visit adds and lists nothing until it has turned back, and is never given up afterwards. Its accounts count only
+//! if its gradients do. So a host's sums, its lists and its accounts always cover the same microbatches.
 
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
@@ -136,13 +136,26 @@ impl Dealing {
         let granted = batch.peers.receive_value(STEWARD, Address::Grant(self.place(run, span))).await?;
         let Some(grant): Option<Grant> = granted else { return Ok(Some(Stop::GivenUp)) };
         let _ = visit.grant.set(grant);
-        let passed = |bucket: Bucket| {
+        // The only span waits for no other, and may add at any moment.
+        if self.spans.len() == 1 {
+            *visit.stage.lock() = Stage::TurnedBack;
+        }
+        let list = |bucket: Bucket| {
             let layer = bucket.index() / 2;
             let is_tied = layer == model.moe_layers() && layer != model.head_stage;
             let tied = is_tied.then_some(Bucket::Stage(model.head_stage));
             for bucket in [bucket].into_iter().chain(tied).filter(|_| grant.adds) {
                 self.state.lock().units.add(bucket, layer, run.microbatch);
                 passed(bucket);
+            }
+        };
+        // Experts that have kept none of its rows wait for no gradient, and are passed while the visit may still be given up.
+        let unlisted = Mutex::new(Vec::new());
+        let passed = |bucket| {
+            let unlisted = &mut *unlisted.lock();
+            unlisted.push(bucket);
+            if *visit.stage.lock() == Stage::TurnedBack {
+                unlisted.drain(..).for_each(list);
             }
         };
         let microbatch = Microbatch { number: run.microbatch, turn: run.microbatch };

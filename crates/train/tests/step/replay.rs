@@ -220,6 +220,23 @@ async fn a_loss_costs_only_that_hosts_microbatches_and_none_goes_back_below_its_
     }
 }
 
+/// The experts are full long before the step's end, so they have nothing to do for its last microbatches.
+#[tokio::test(start_paused = true)]
+async fn a_visit_that_is_given_up_is_in_no_list_even_if_its_experts_have_kept_no_rows() {
+    let fixture = fixture(&["model.layers=3", "balance.capacity_factor=0.5", REROUTE]);
+    let (oracle, replicas) = (oracle(&fixture).await, Pool::new(&fixture, 12, 0).replicas().await);
+    let all = 2 * (replicas.len() - 1) * fixture.job.batch_layout().microbatches;
+    for (span, left) in (1..replicas.len()).flat_map(|span| [(span, 12), (span, 24), (span, 36)]) {
+        let (mut pool, victim) = (Pool::new(&fixture, 12, 0), replicas[span][replicas[span].len() / 2]);
+        pool.lose(&[Loss { victim, crossings: all - left, fate: Fate::Killed }], 0).await;
+        assert_eq!(
+            pool.finish().await,
+            (oracle.clone(), true),
+            "span {span}, {left} crossings before the end"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn without_its_steward_or_a_layers_last_replica_the_step_begins_again() {
     let fixture = fixture(&["model.layers=3"]);
