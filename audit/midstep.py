@@ -239,8 +239,8 @@ def busiest_host(records: list[Record]) -> float:
     return max(loads[host] / means[host] for host in means)
 
 
-def last_checks(pool: SpotPool) -> Verdicts:
-    pool.must("pause", JOB)
+def last_checks(pool: SpotPool, order: str = "pause") -> Verdicts:
+    pool.must(order, JOB)
     (pool.logs / "job.log").write_text(pool.must("logs", JOB))
     (pool.logs / "steps.jsonl").write_text(printed := pool.must("steps", JOB))
     records, clean = objects(printed), f"--dir={pool.root}/clean"

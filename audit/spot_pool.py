@@ -65,9 +65,11 @@ def report(verdicts: Verdicts) -> bool:
 class SpotPool(Pool):
     """All its jobs have one job file, and differ only in keys that change no result."""
 
+    spot_count = SPOT
+
     def __init__(self, program: Path, folder: Path, model: str, stable: int) -> None:
         self.lines: list[dict[str, Any]] = []
-        super().__init__(program, folder, hosts=max(stable, 3) + SPOT, racks=3, note=self.record)
+        super().__init__(program, folder, hosts=max(stable, 3) + self.spot_count, racks=3, note=self.record)
         self.stable, self.spot = self.hosts[:stable], self.hosts[stable:]
         self.model, self.job_file = model, self.root / "job.toml"
         self.job_file.write_text(COMMON + model)
