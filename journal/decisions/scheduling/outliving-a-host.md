@@ -54,6 +54,7 @@ The step with a notice took 248 s. The first two digests were compared with the 
 
 - **A complete pass was taken for a failed link.** Hosts close their links once they have sealed their shares. Slower ones reported that, the leader took the second fault in a row for a dead link, and a sound host was left out with its share.
   A closed link now counts only if the steward's last word has not come 2 s later.
+- **So was a pass that ended on some hosts only,** as when a second host died while the weights were sent. An independent check saw a sound host set aside for that. On whole layers closed links are now blamed only if they end two generations in a row.
 - **A leader that was lost together with a host cost the step,** since the next one stopped what it could not adopt. It now interrupts that. A host therefore keeps its doubts about arithmetic through an order to stop, which may not have reached the others.
 - **Steps were never timed** where each lost a host, since only two commits of one generation counted. Such a step's record now has the seconds of all its generations, and those set the usual time and the hosts' speeds.
 - **The load promise.** A job went from five hosts to three within a step, one of those computed a whole layer, 1.5 times the mean, and it left before later steps could make up for that. A pass that has lost over a third of its hosts now begins again.

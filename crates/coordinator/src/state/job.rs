@@ -78,6 +78,8 @@ pub(crate) struct Live {
     pub was_current: bool,
     /// The generations that have failed since its last saved step.
     pub failures: u32,
+    /// Whether the last of those ended with nothing but closed links.
+    pub had_only_closures: bool,
     /// How many of those have lost a spot host, and when the first did.
     pub spot_losses: Option<(u32, Instant)>,
     /// Every host that the running generation computes on or writes to.

@@ -88,6 +88,17 @@ fn a_job_with_hosts_has_exactly_one_driver() {
 }
 
 #[test]
+fn links_that_close_after_a_loss_on_whole_layers_are_blamed_only_the_second_time() {
+    let is_investigated = |steward| {
+        let state = &mut pool();
+        state.job(&job()).live.steward = steward;
+        state.handle(Event::Ended(&job(), None, Ending::Lost(vec![host("c")])));
+        [(); 2].map(|()| orders_after_fault(state, Fault::Closed(host("b"))).contains(&"investigate"))
+    };
+    assert_eq!([None, Some(host("a"))].map(is_investigated), [[true, true], [false, true]]);
+}
+
+#[test]
 fn a_wrong_result_is_fenced_off_and_published_before_the_next_generation() {
     let state = &mut pool();
     let orders = orders_after_fault(state, Fault::WrongResult(host("b"), "an expert".into()));

@@ -35,6 +35,16 @@ const RECENT_RECORDS: usize = 128;
 type Outcome = (String, bool);
 
 impl Live {
+    /// Takes note of an `ending`, and says whether closed links in it repeat an earlier failure. After a loss on whole layers they
+    /// do not, since a host that cannot go on with the old pass closes its links to those that can.
+    fn is_repeated(&mut self, ending: &Ending) -> bool {
+        let are_closures =
+            |faults: &[(HostId, Fault)]| faults.iter().all(|it| matches!(it.1, Fault::Closed(_)));
+        let has_only_closures = matches!(ending, Ending::Faults(faults) if are_closures(faults));
+        let had_only_closures = std::mem::replace(&mut self.had_only_closures, has_only_closures);
+        self.failures > 0 && (self.steward.is_none() || had_only_closures)
+    }
+
     /// When the job passed a limit, if that still counts against it.
     pub fn recently_over_limit_at(&self) -> Option<Instant> {
         self.over_limit_at.filter(|at| at.elapsed() < OVER_LIMIT_FORGIVEN_AFTER)
@@ -111,6 +121,7 @@ impl State {
         // Finished work outlives a lost host, so such a job is stalled only once its step is overdue. That needs a usual time.
         let is_judged_by_time =
             matches!(ending, Ending::Lost(_)) && self.jobs[job].live.health.usual_step().is_some();
+        let is_repeated = self.job(job).live.is_repeated(&ending);
         let outcome = match ending {
             Ending::Dismissed => return,
             Ending::Unformed(why) | Ending::Deadlock(why) => (why, false),
@@ -136,7 +147,7 @@ impl State {
             Ending::Faults(faults) => match (self.judge_own_code(job, &faults), &faults[..]) {
                 (Some(outcome), _) => outcome,
                 (_, [(_, Fault::WrongResult(culprit, what))]) => self.after_wrong_result(culprit, what),
-                _ => return self.investigate_or_judge(job, faults, began_at),
+                _ => return self.investigate_or_judge(job, faults, began_at, is_repeated),
             },
         };
         self.interrupt(job, outcome, began_at, is_judged_by_time);
@@ -239,8 +250,14 @@ impl State {
     }
 
     /// Failed links are probed before anybody is blamed, unless a slow host explains them.
-    fn investigate_or_judge(&mut self, job: &JobId, faults: Vec<(HostId, Fault)>, began_at: Instant) {
-        let reported = blame::failed_links(&faults, self.jobs[job].live.failures > 0);
+    fn investigate_or_judge(
+        &mut self,
+        job: &JobId,
+        faults: Vec<(HostId, Fault)>,
+        began_at: Instant,
+        is_repeated: bool,
+    ) {
+        let reported = blame::failed_links(&faults, is_repeated);
         if reported.is_empty() {
             return self.judge(job, &faults, began_at);
         }
