@@ -50,6 +50,25 @@ and not as a fault. The leaver's state is in the saved step, so nothing else mov
 **On 32 machines** with seven layers of abyss, 12 of them stable, one run of an early build had steps of about 200 s. The step in which a machine was destroyed took 251 s and ran 56 of 256 microbatches again, and its experts served after 12.2 s.
 The step with a notice took 248 s. The first two digests were compared with the clean run's, and were equal. Nearly all of the cost was the short layer, whose remaining replicas were saturated to the end while all others idled.
 
+**On one machine,** 32 hosts shared five crowded cores, with a development build, steps of 25 s and 256 microbatches, and one change a step. Every second leaver had a notice of 6 s.
+
+```sh
+bench/pool/churn.py --hosts 31 --spot --stable 2 --steward --memory-mib 512 --notice 6 --tokens 262144 --data DATA_OF_1K_WORDS \
+    --set model.layers=7 --set model.experts=16 --set parallelism.microbatch_tokens=1024 --set parallelism.whole_layers=true \
+    --set min_hosts=24 --set save.snapshot_every=4 --scenarios clean:0:3 mixed:1:12
+```
+
+| Changes | Share of the clean goodput | The same at equal speed | Microbatches that ran again in one step | Digests |
+|---|---|---|---|---|
+| 4, whose notices did nothing | 95% | 93% | At most 50 | 4 of 4 equal |
+| 12 | 107% | **94%** | At most 68 | 5 of 5 equal |
+
+No step began again. The machine got faster during the second run, so only the figure at equal speed means anything, and single steps varied by a tenth. **Hosts that share cores hide a short layer,** since its replicas get the
+cores that the others leave. These figures show only the work that is wasted, and the machines above show the rest. The busiest host of a single step had up to 1.51 times the mean load.
+
+**In the simulator,** `trimtab-chaos sim --losses-in-steps` ran 140 fresh seeds, 40 of them on an early build, where 5,000 were wanted. None had a wrong digest, a lost file or a hang. In them 136 passes were finished from their shares, and 299 ran again in part.
+Seed 5013 broke the load promise, with 1.56 for one host. We did not trace it, and suspect a host that left just after a step with a loss.
+
 ## What went wrong
 
 - **A complete pass was taken for a failed link.** Hosts close their links once they have sealed their shares. Slower ones reported that, the leader took the second fault in a row for a dead link, and a sound host was left out with its share.
