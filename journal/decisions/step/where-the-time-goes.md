@@ -153,3 +153,9 @@ The build had whole layers, and arranged the head's matrix only where it is used
 The turn is no problem after the first step, whose weights take 15 to 23 s. Later ones travel as differences, and all gradients but the last host's leave while the line drains. The 25 s of the earlier run were that drain.
 On Zen 5, three loops of the integer products had 61% of the busy cores' samples, some 30 other vector loops 26%, and page faults about 3%.
 The run also showed [waves in the load](the-order-of-tasks.md), and the one on Zen 4 [lost its last step to slow disks](../../bugs/scheduling/sound-disks-at-the-end-of-a-large-save.md).
+
+## With replay, on a spot fleet
+
+The first layer no longer arranges the head, tasks have a new order, the kernels are faster, and a step outlives a lost host. No step of whole layers has been saved at the full size, and none has run there on spot hosts.
+How long does a step take now, do the stable hosts keep up with its save, and what do one sudden loss and one notice cost in a line of 27 layers? A line of seven cannot say, since its losses and its waiting depend on the depth.
+Two steps on 128 machines answer that: a clean one, and one with the two changes that the target's churn brings in that time.
