@@ -124,8 +124,10 @@ pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
     let order = |Candidate { parallelism: it, is_uneven, excess_bytes, overload }: &Candidate| {
         let most_stages = Reverse(asked.pipeline_stages.map(|_| it.pipeline_stages));
         let most_groups = Reverse(asked.expert_parallel_size.map(|_| it.groups.len()));
-        let lost_steps =
-            if it.has_whole_layers() { WHOLE_LAYERS_LOST_STEPS } else { lost_steps(it.delivery_bytes) };
+        let lost_steps = match it.has_whole_layers() {
+            true => WHOLE_LAYERS_LOST_STEPS,
+            false => lost_steps(it.delivery_bytes).max(super::DELIVERED_LOSS_STEPS),
+        };
         let cost = costs.with_losses(it.work, it.groups.len(), lost_steps);
         let is_unasked = asked.whole_layers == Some(true) && (!it.has_whole_layers() || *overload > 0.0);
         (*is_uneven, *excess_bytes, is_unasked, most_stages, overload.to_bits(), most_groups, cost.to_bits())
