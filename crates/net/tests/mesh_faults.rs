@@ -178,6 +178,20 @@ async fn only_first_contact_in_a_large_mesh_may_be_slow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn any_call_in_a_very_large_mesh_may_be_slow() {
+    let (network, names) = (Flawed::default(), (0..128).map(|rank| rank.to_string()).collect::<Vec<_>>());
+    let hosts =
+        Hosts::listening(network.clone(), &names.iter().map(String::as_str).collect::<Vec<_>>()).await;
+    network.slow_to_connect.store(true, Relaxed);
+    for id in 1..=2 {
+        let meshes: Vec<Mesh> = (0..128).map(|rank| hosts.join_mesh(id, rank)).collect();
+        assert_eq!(join_all(meshes.iter().map(|mesh| count(mesh.communicator(0)))).await, [Ok(128); 128]);
+        drop(meshes);
+        sleep(seconds(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_one_way_cut_is_found_by_whoever_waits_and_fails_every_channel() {
     for waiter in 0..2 {
         let (network, meshes) = linked_pair().await;

@@ -42,6 +42,7 @@ fn without_inherited_load(step: &Step) -> Step {
         let loads = own.layers.iter_mut().filter_map(|layer| layer.host_load.get_mut(host));
         loads.zip(inherited).for_each(|(load, &rows)| *load = load.saturating_sub(rows));
     }
+    own.inherited_load.clear();
     own
 }
 

@@ -268,6 +268,17 @@ fn one_uneven_layer_shows_in_a_job_that_asks_for_stages() {
 }
 
 #[test]
+fn an_uneven_layer_shows_although_inherited_rows_fill_it_up() {
+    let spoil = |step: &mut Step| {
+        let hosts = || (0..4).map(|host| format!("h{host}"));
+        step.layers[0].host_load = hosts().map(|host| (host, 70)).collect();
+        step.layers = vec![step.layers[0].clone(); 2];
+        step.inherited_load = hosts().zip([vec![0, 41], vec![41, 0]].into_iter().cycle()).collect();
+    };
+    assert!(broken_in(true, |run| run.steps.iter_mut().for_each(spoil)).contains(&Promise::HostsLevel));
+}
+
+#[test]
 fn rows_that_a_host_has_only_inherited_do_not_make_it_level() {
     let inherit = |step: &mut Step| drop(step.inherited_load.insert("h1".into(), vec![60]));
     assert_eq!(broken(|run| run.steps[..10].iter_mut().for_each(inherit)), []);
