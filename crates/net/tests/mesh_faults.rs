@@ -178,16 +178,18 @@ async fn only_first_contact_in_a_large_mesh_may_be_slow() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn any_call_in_a_very_large_mesh_may_be_slow() {
-    let (network, names) = (Flawed::default(), (0..128).map(|rank| rank.to_string()).collect::<Vec<_>>());
-    let hosts =
-        Hosts::listening(network.clone(), &names.iter().map(String::as_str).collect::<Vec<_>>()).await;
-    network.slow_to_connect.store(true, Relaxed);
-    for id in 1..=2 {
-        let meshes: Vec<Mesh> = (0..128).map(|rank| hosts.join_mesh(id, rank)).collect();
-        assert_eq!(join_all(meshes.iter().map(|mesh| count(mesh.communicator(0)))).await, [Ok(128); 128]);
-        drop(meshes);
-        sleep(seconds(1)).await;
+async fn a_very_large_mesh_waits_longer_for_a_silent_peer() {
+    for (size, wait) in [(64, 5..9), (128, 25..45)] {
+        let (network, names) = (Flawed::default(), Vec::from_iter((0..size).map(|rank| rank.to_string())));
+        let hosts =
+            Hosts::listening(network.clone(), &Vec::from_iter(names.iter().map(String::as_str))).await;
+        let meshes = Vec::from_iter((0..size).map(|rank| hosts.join(rank)));
+        let count_all = || join_all(meshes.iter().map(|mesh| count(mesh.communicator(0))));
+        assert!(count_all().await.iter().all(Result::is_ok));
+        network.cut.store(true, Relaxed);
+        let started = Instant::now();
+        assert!(count_all().await.iter().any(Result::is_err));
+        assert!(wait.contains(&started.elapsed().as_secs()), "{size}: {:?}", started.elapsed());
     }
 }
 

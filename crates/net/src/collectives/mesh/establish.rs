@@ -5,8 +5,8 @@
 //! rank that is busy computing to dial.
 //!
 //! A peer must answer a call within `heartbeat_timeout`. Only first contact gets longer, by the size of the mesh, since a
-//! large one makes thousands at once and pays dearly for starting again. In a very large mesh every call gets longer, since all
-//! members may be sending to the peer at once. A dead peer is the caller's to notice: the leader misses it.
+//! large one makes thousands at once and pays dearly for starting again. A dead peer is the caller's to notice:
+//! a host drops its mesh as soon as the leader misses any member.
 
 use std::time::Duration;
 
@@ -25,10 +25,6 @@ const CALLS_MAX: usize = 32;
 /// First contact may take one more `heartbeat_timeout` for each this many members, up to the most.
 const MEMBERS_PER_EXTRA_TIMEOUT: u32 = 64;
 const EXTRA_TIMEOUTS_MAX: u32 = 9;
-/// Beyond so many members, any call may take one more `heartbeat_timeout` for each further few, up to the same most. Each of
-/// its round trips waits behind what all of them have sent to the peer.
-const CROWDED_FROM_MEMBERS: u32 = 64;
-const MEMBERS_PER_CROWDED_TIMEOUT: u32 = 7;
 const RETRY_FIRST: Duration = Duration::from_millis(25);
 const RETRY_MAX: Duration = Duration::from_secs(1);
 const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
@@ -90,14 +86,11 @@ impl Caller {
 
     /// The extra time that `peer` has to answer.
     fn grace(&self, peer: usize) -> Duration {
+        if self.acquaintances.knows(&self.addresses[peer]) {
+            return Duration::ZERO;
+        }
         let (heartbeat_timeout, size) = (self.options.heartbeat_timeout, self.addresses.len() as u32);
-        let for_the_crowd =
-            heartbeat_timeout * size.saturating_sub(CROWDED_FROM_MEMBERS) / MEMBERS_PER_CROWDED_TIMEOUT;
-        let for_first_contact = match self.acquaintances.knows(&self.addresses[peer]) {
-            true => Duration::ZERO,
-            false => heartbeat_timeout * size / MEMBERS_PER_EXTRA_TIMEOUT,
-        };
-        for_the_crowd.max(for_first_contact).min(heartbeat_timeout * EXTRA_TIMEOUTS_MAX)
+        (heartbeat_timeout * size / MEMBERS_PER_EXTRA_TIMEOUT).min(heartbeat_timeout * EXTRA_TIMEOUTS_MAX)
     }
 
     async fn knock_while_answered(&self, peer: usize, grace: Duration) {

@@ -43,11 +43,24 @@ use crate::collectives::{Communicator, tree};
 #[derive(Clone, Copy, Debug)]
 pub struct MeshOptions {
     /// A peer that is waited for, and sends no byte for this long though pinged, is [`MeshErrorKind::Silent`].
+    /// A mesh of over 64 members allows more, up to five times as long from 128 on.
     pub heartbeat_timeout: Duration,
     /// How long to wait for a peer whose process answers but has not joined the mesh yet.
     pub join_timeout: Duration,
     /// A peer that sends more than this before it is asked for is an [`MeshErrorKind::Overrun`].
     pub unrequested_bytes_max: u64,
+}
+
+impl MeshOptions {
+    /// When all members of a large mesh send to one at once, a sound connection can get no byte through for many seconds.
+    /// See `journal/bugs/scheduling/silent-links-at-a-steps-turn.md`.
+    fn for_size(self, members: usize) -> Self {
+        let [patient_from, most_patient_from, most_times] = [64, 128, 5];
+        let beyond = (members.clamp(patient_from, most_patient_from) - patient_from) as u32;
+        let extra = self.heartbeat_timeout * beyond * (most_times - 1) as u32
+            / (most_patient_from - patient_from) as u32;
+        Self { heartbeat_timeout: self.heartbeat_timeout + extra, ..self }
+    }
 }
 
 impl Default for MeshOptions {
@@ -108,7 +121,7 @@ impl Mesh {
         options: MeshOptions,
     ) -> Self {
         assert!(rank < addresses.len(), "rank {rank} is outside a mesh of {}", addresses.len());
-        let member = Arc::new(Member::new(rank, addresses.len(), options));
+        let member = Arc::new(Member::new(rank, addresses.len(), options.for_size(addresses.len())));
         let caller = establish::Caller::new(
             endpoint.clone(),
             mesh_listener.acquaintances.clone(),
