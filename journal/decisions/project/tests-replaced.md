@@ -988,3 +988,43 @@ It first demanded exactly that share, and seed 8 recomputed less, since the vict
 
 One comment was untrue, and has been corrected. A step has 16 backward passes on its 8 hosts, so the eighth is not the last host's first. That all hosts have their weights by then holds on these seeds, and a change of timing could end it.
 The simulator's `phases_of` can state that condition exactly.
+
+## Changes after `aa97d062`
+
+An independent reviewer, a model, who wrote none of them, read the changes to tests, checkers and fault scripts up to `4ff5713a`. It built nothing and ran no test.
+No test was deleted, and `test.sh`, the settings of nextest and the earlier golden digests are unchanged. These **objections stood.**
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| The checker of `HostsLevel` | A host holds a layer only if its load there exceeds its inherited rows. No test came with that. | Inherited rows made replicas of whole layers look like holders of every layer. | The reason is sound, but the check is **weaker.** Its second pass, on the hosts' own rows, subtracts the inherited ones twice. Take own loads of 70, 29, 70 and 29 in one layer and the reverse in another, with each 29 raised to 70 by inheritance. That is 1.41 times the mean, and now passes in a job that asks for stages. `without_inherited_load` should clear `inherited_load`, and this case should be a test. |
+| `sums_that_leave_a_replica_too_early_get_their_step_refused` | Its planted fault sent the sums one visit early. It now sends them after the first visit. | The commit says only that the steward lets them leave there. | It is **weaker,** since the fault is coarser. A direct test that `Units::check` refuses one missing microbatch would make up for that. |
+| `random_jobs_keep_their_digest_whichever_hosts_are_lost_or_suspected_and_whenever`, which is new | `30564cf3` changed `checks.one_in` from 16 to 32. | None was given. Below 32, a pass keeps no finished work. | The **workload changed.** The test no longer loses a host while many units are checked. It should draw 16 too, compare those digests, and leave those jobs out of the half that must be spared. |
+| `a_pass_goes_on_without_a_host_that_is_killed_or_frozen` and `it_outlives_a_second_loss_a_host_that_wakes_and_a_change_of_leader`, which are new | `fa691def` lengthened their phases from 100 ms to 700 and 1,400. `f167bf10` had moved the strike from the 13th backward pass to the 7th, and spared the head's host. | The pass must still be under way when a frozen host is given up, and no pass outlives the head's only replica. | The **timing changed.** That suits their count of surviving passes, but the first scenes should stay, with their digests compared. |
+| `a_pipeline_without_spare_memory_is_level_whatever_its_layers_keep`, which is unchanged | Its known issue now also covers a host that leaves just after it has made up for a lost one. | [That case breaks the load promise.](../scheduling/outliving-a-host.md#what-went-wrong) | The test does not show the new case, which **needs an expected failure of its own.** |
+
+**The random Qwen and Gemma models are accepted, with one gap.** The tolerances are unchanged, and the earlier families get the same weights as before.
+[The control](../models/gpt-oss-qwen-and-gemma.md#checking-it) shows that transformers strays from its own float64 by 4.2e-2 on the first Qwen model, so that model could not judge ours over ten steps.
+Gemma's smaller `q_norm` gives its scores the size that other families have, but the journal neither mentions it nor has a control for it.
+The gap is that no gradient is compared with transformers under a fast decay, the usual epsilon or Gemma's sharp scores. The control strays by only 2.9e-6 in its first step, so one step of the first models can be compared at the usual tolerance.
+
+All others are **as strict,** or accepted.
+
+| Test | Change | Reason | Verdict |
+|---|---|---|---|
+| `a_host_that_stands_still_gets_only_a_few_of_its_gradients` | Ranks 0 and 1 swapped places in the line. | Every visit waits for the steward, so a frozen rank 0 gets no gradients at all. | It is as strict. The same places stand still for the same times, under the same bounds. |
+| `a_step_that_guesses_that_nothing_is_dropped_has_the_same_digest` | It counts the messages about room, and not those about demand. | Demand now goes through the steward's book. | It is as strict, with the same five steps and digests. |
+| The tests in `lots.rs`, and `an_idle_host_that_only_has_frozen_weights_does_not_set_the_pace` | They share their setup with new tests. | The setup would have been repeated. | They are as strict. Seeds, triggers, delays and limits are the same. |
+| The simulator and the nemesis | They gained a fault, a variant and a kind of scenario. | They lose hosts within steps. | They are as strict. The lists from which earlier seeds draw are unchanged. |
+| The scripts in `audit/` | They share the parsing of their arguments, and two constants became parameters. | The parsing was repeated, and a new load needs other values. | They are as strict, with the same defaults and draws. |
+| The scheduler's invariant that no job loses hosts to nobody | It exempts users with a cap, who have a new invariant. | A cap can leave hosts idle. | It is as strict for every earlier case, since none has a cap. |
+| `one_users_finished_jobs_leave_room_for_anothers_first` | It lost its mark. | The fault was fixed. | It is stricter, and its body is the same. |
+| `a_resume_does_not_give_up_a_kept_step_along_with_the_parts_of_a_lost_one` | It also plants leftover manifests. | They once made the refusal name another step. | It is stricter. |
+| `only_spot_hosts_give_up_speed_to_deliver_their_sums` | Its job declines whole layers. | Spot pools now get those, which a new test demands. | It is as strict about deliveries. |
+| Two tests of `--dry-run` | They state a thread's speed. | Their answers must not depend on the machine. | They are as strict. |
+| `a_changed_parameter_changes_the_checksum` and `every_tensors_gradient_is_the_slope_of_the_loss` | The first skips empty tensors and the routers' inputs, and the second skips constants. | The new families have them. | They are as strict, since no weight of an earlier model is skipped. |
+| The tests of Gemma's absorbed bias | The expected failure is a plain test, with a bound on the busiest expert. The test of consent and the expected failure now use routers that must not move. | Gemma's routers now absorb their bias. | They are stricter, with the same tolerance. |
+| The tests of a refused `model_type` and of a class for the PyTorch engine | They use Llama 4 and Qwen2 in place of gpt-oss. | gpt-oss is now built in. | They are as strict. The tests of MXFP4 and of a nested language model run in both engines. |
+| `bench/pool/trial.py --sharing`, which is new | After a miss, it counts shares from the first submission. | The pool counts from there too. | It is accepted. Its limit is the same, and [both misses are recorded](../scheduling/weights-caps-and-reservations.md). |
+
+The objection to the checker of loads was settled as proposed, with `an_uneven_layer_shows_although_inherited_rows_fill_it_up`, and the known issue now says that its new case has no test.
+The other four objections stand: the coarser planted fault, the random jobs' `checks.one_in`, the first two scenes of `outliving.rs`, and the random Qwen and Gemma models.
