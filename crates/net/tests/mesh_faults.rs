@@ -184,11 +184,11 @@ async fn a_very_large_mesh_waits_longer_for_a_silent_peer() {
         let hosts =
             Hosts::listening(network.clone(), &Vec::from_iter(names.iter().map(String::as_str))).await;
         let meshes = Vec::from_iter((0..size).map(|rank| hosts.join(rank)));
-        let count_all = || join_all(meshes.iter().map(|mesh| count(mesh.communicator(0))));
-        assert!(count_all().await.iter().all(Result::is_ok));
+        let count_all = |channel| join_all(meshes.iter().map(move |mesh| count(mesh.communicator(channel))));
+        assert!(count_all(0).await.iter().all(Result::is_ok));
         network.cut.store(true, Relaxed);
         let started = Instant::now();
-        assert!(count_all().await.iter().any(Result::is_err));
+        assert!(count_all(1).await.iter().any(Result::is_err));
         assert!(wait.contains(&started.elapsed().as_secs()), "{size}: {:?}", started.elapsed());
     }
 }

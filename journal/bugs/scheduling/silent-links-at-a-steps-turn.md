@@ -13,6 +13,6 @@ Each sender limits what it has in the network, but nothing limits their sum at a
 
 **Test.** `a_very_large_mesh_waits_longer_for_a_silent_peer`. On machines only the same patience was tried, through `--heartbeat-timeout 20` and the earlier build; see [the run](../../decisions/step/where-the-time-goes.md#with-replay-on-a-spot-fleet).
 
-**Cost.** In such a job, a link that really is cut between two live hosts holds up its microbatches for 30 s, so that fault breaks the promise of 30 s.
+**Cost.** In such a job, a link that really is cut between two live hosts holds up its microbatches for 30 s, so that fault breaks the promise of 30 s. Idle links are also pinged a fifth as often.
 
 **What is left.** The congestion itself remains. A receiver should ask for its weights a few owners at a time. The leader's probes should also not judge links while the job's traffic fills them.
