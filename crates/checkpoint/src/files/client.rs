@@ -72,6 +72,8 @@ pub struct FileClient {
     endpoint: Endpoint,
     own: Option<BlobStore>,
     limit: Option<DiskLimit>,
+    /// See [`PEER_TIMEOUT`].
+    patience: Duration,
     load: Option<Arc<Load>>,
     pub(super) claim: Arc<Claim>,
     gives_way_to: Option<Communicator>,
@@ -91,6 +93,7 @@ impl FileClient {
             endpoint,
             own,
             limit: None,
+            patience: PEER_TIMEOUT,
             gives_way_to: None,
             idle,
             hedging,
@@ -124,6 +127,11 @@ impl FileClient {
     /// The same client, but a disk refuses what it stores if that would take the file's job past `limit`.
     pub fn within(&self, limit: DiskLimit) -> Self {
         Self { limit: Some(limit), ..self.clone() }
+    }
+
+    /// The same client, for the saves of a job on so many `hosts`. They share the links with the next step's weights.
+    pub fn among(&self, hosts: usize) -> Self {
+        Self { patience: trimtab_net::collectives::patience_among(hosts, PEER_TIMEOUT), ..self.clone() }
     }
 
     /// The same client, but it sends slowly while the messages of `mesh` wait for the network.
@@ -368,6 +376,8 @@ impl FileClient {
                 Some(link) => link,
                 None => self.dial(peer).await.map_err(unreachable)?,
             };
+            link.sender.set_timeout(Some(self.patience));
+            link.receiver.set_timeout(Some(self.patience));
             link.receiver.report_to(self.activity.clone());
             let asked_at = Instant::now();
             let pause = || self.gives_way_to.as_ref()?.has_backlog().then_some(GIVE_WAY_FOR);
@@ -384,7 +394,7 @@ impl FileClient {
                     self.idle.lock().by_peer.remove(peer);
                     // If a reused connection fails at once, the peer has probably restarted, so a new
                     // connection is tried.
-                    if !reused || asked_at.elapsed() >= PEER_TIMEOUT {
+                    if !reused || asked_at.elapsed() >= self.patience {
                         return Err(unreachable(why));
                     }
                 }
@@ -393,11 +403,9 @@ impl FileClient {
     }
 
     async fn dial(&self, peer: &Peer) -> Result<Link, String> {
-        let dialled = timeout(PEER_TIMEOUT, self.endpoint.dial(&peer.address, Purpose::Files)).await;
+        let dialled = timeout(self.patience, self.endpoint.dial(&peer.address, Purpose::Files)).await;
         let connection = dialled.map_err(|_| "no answer".to_owned())?.map_err(|error| error.to_string())?;
-        let (mut sender, mut receiver) = connection.split();
-        sender.set_timeout(Some(PEER_TIMEOUT));
-        receiver.set_timeout(Some(PEER_TIMEOUT));
+        let (sender, receiver) = connection.split();
         Ok(Link { sender, receiver, used_at: Instant::now() })
     }
 

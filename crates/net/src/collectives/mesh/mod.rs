@@ -51,16 +51,12 @@ pub struct MeshOptions {
     pub unrequested_bytes_max: u64,
 }
 
-impl MeshOptions {
-    /// When all members of a large mesh send to one at once, a sound connection can get no byte through for many seconds.
-    /// See `journal/bugs/scheduling/silent-links-at-a-steps-turn.md`.
-    fn for_size(self, members: usize) -> Self {
-        let [patient_from, most_patient_from, most_times] = [64, 128, 5];
-        let beyond = (members.clamp(patient_from, most_patient_from) - patient_from) as u32;
-        let extra = self.heartbeat_timeout * beyond * (most_times - 1) as u32
-            / (most_patient_from - patient_from) as u32;
-        Self { heartbeat_timeout: self.heartbeat_timeout + extra, ..self }
-    }
+/// What a `timeout` for silence becomes among so many `members`. When all of them send to one at once, a sound connection can
+/// get no byte through for many seconds. See `journal/bugs/scheduling/silent-links-at-a-steps-turn.md`.
+pub fn patience_among(members: usize, timeout: Duration) -> Duration {
+    let [longer_from, longest_from, most_times] = [64, 128, 5];
+    let beyond = u32::try_from(members).unwrap_or(u32::MAX).clamp(longer_from, longest_from) - longer_from;
+    timeout + timeout * beyond * (most_times - 1) / (longest_from - longer_from)
 }
 
 impl Default for MeshOptions {
@@ -121,7 +117,9 @@ impl Mesh {
         options: MeshOptions,
     ) -> Self {
         assert!(rank < addresses.len(), "rank {rank} is outside a mesh of {}", addresses.len());
-        let member = Arc::new(Member::new(rank, addresses.len(), options.for_size(addresses.len())));
+        let heartbeat_timeout = patience_among(addresses.len(), options.heartbeat_timeout);
+        let member =
+            Arc::new(Member::new(rank, addresses.len(), MeshOptions { heartbeat_timeout, ..options }));
         let caller = establish::Caller::new(
             endpoint.clone(),
             mesh_listener.acquaintances.clone(),
