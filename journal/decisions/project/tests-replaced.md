@@ -1027,4 +1027,5 @@ All others are **as strict,** or accepted.
 | `bench/pool/trial.py --sharing`, which is new | After a miss, it counts shares from the first submission. | The pool counts from there too. | It is accepted. Its limit is the same, and [both misses are recorded](../scheduling/weights-caps-and-reservations.md). |
 
 The objection to the checker of loads was settled as proposed, with `an_uneven_layer_shows_although_inherited_rows_fill_it_up`, and the known issue now says that its new case has no test.
+Afterwards `BatchLayout` lost its field `piece_multiple`, which had changed the digest of the test of units. One new test of rules passes that number as an argument now, with the same assertions.
 The other four objections stand: the coarser planted fault, the random jobs' `checks.one_in`, the first two scenes of `outliving.rs`, and the random Qwen and Gemma models.

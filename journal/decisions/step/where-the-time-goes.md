@@ -159,3 +159,44 @@ The run also showed [waves in the load](the-order-of-tasks.md), and the one on Z
 The first layer no longer arranges the head, tasks have a new order, the kernels are faster, and a step outlives a lost host. No step of whole layers has been saved at the full size, and none has run there on spot hosts.
 How long does a step take now, do the stable hosts keep up with its save, and what do one sudden loss and one notice cost in a line of 27 layers? A line of seven cannot say, since its losses and its waiting depend on the depth.
 Two steps on 128 machines answer that: a clean one, and one with the two changes that the target's churn brings in that time.
+
+**Neither step was saved,** so the questions about the save and about losses are still open. [A host seemed cut off at every turn](../../bugs/scheduling/silent-links-at-a-steps-turn.md). These are the figures of the first step's pass, with `2dc8e8fb`, on 40 stable and 88 spot hosts.
+The VMs were Zen 5 this time, with mean peaks of 2,689 and 5,351 GFLOP/s, which is 1.9 times those above. **So the seconds cannot be compared with the earlier ones,** and `79db17ff` did not run on them. A second first step took about 550 s.
+
+| | Seconds | Tokens/s a machine |
+|---|---|---|
+| The step, until the gradient's norm | **559** | 58.6 |
+| **The limit** | **152** | 215 |
+
+**The step takes 3.7 times its limit,** where it took 3.8. `--dry-run` on one of the machines said 516 s.
+
+| Phase, in seconds | Half of the hosts | 90% | The last |
+|---|---|---|---|
+| Weights have arrived | 18 | 19 | 19 |
+| First forward pass | 40 | 63 | 70 |
+| First backward pass | 115 | 140 | 150 |
+| Last forward pass | 475 | 487 | 519 |
+| Last arithmetic | 515 | 535 | 557 |
+| Gradients have arrived | 559 | 559 | 559 |
+
+| Up to the 90%, at 535 s | Share of the threads' time, % |
+|---|---|
+| Computing dense stages; experts | 32.5; 31.1 |
+| Checking; packing and adding | 1.4; 1.3 |
+| Waiting for hidden states; for their gradients | 6.2; 6.8 |
+| Waits that a sample ended, most of which are probably for those two as well | 10.4 |
+| Waiting for the step's gradients; for its weights; for rank 0's grants | 4.8; 2.8; 0.5 |
+| Some threads are idle while others have tasks | 2.0 |
+
+In 2,827 sampled waits the message was on its way for 22% of the time. The cores spent 56.5% in user space, 7.8% in the kernel and 33.0% idle, and 2.7% was stolen. The disks were busy for under 0.3%.
+A host sent 12 GB, and the fullest machine used 27.1 GiB.
+
+**Why the last were last.** The tail fell from 155 s to 22. The last four hosts computed from the first seconds on, so they belong to the first layers, which end every backward pass. None had over 5% stolen.
+
+| Of the 559 s | Seconds | What would remove it |
+|---|---|---|
+| The limit | 152 | Cheaper formats |
+| Tasks beyond the limit | 203 | On Zen 5 the products run at about 70% of their peak, and two fifths of the time is outside them. |
+| Waiting | 204 | **The line fills slowly.** The first microbatch needs 70 s to the head and 150 s there and back, although its arithmetic takes about 40 s. The early layers have used up the window after about 50 s, and idle for 60 to 100 s. The drain takes about 80 s. |
+
+The first microbatch's way is the next thing to trace. In a first step it meets cold links, fresh memory and the rest of the weights, so a second step may be much better, but none has been seen at this size.
