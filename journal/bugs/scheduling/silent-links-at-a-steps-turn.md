@@ -15,7 +15,9 @@ Each sender limits what it has in the network, but nothing limits their sum at a
 
 **Fix.** In a job of over 64 hosts, both wait longer for a silent peer, up to 30 s from 128 on. The mesh's share of that is a precaution, since its connections cross the same links. The leader still notices a dead or frozen host after 4 s.
 
-**Test.** `a_very_large_mesh_waits_longer_for_a_silent_peer` fails after 6.5 s without the fix. The file client uses the same function, and has no test of its own. **The fix had not run on machines when this was written.**
+**Test.** `a_very_large_mesh_waits_longer_for_a_silent_peer` fails after 6.5 s without the fix. The file client uses the same function, and has no test of its own.
+With the fix, abyss with 524,288 tokens a step saved its first step on 128 Zen 4 VMs, 40 of them stable, after 301 s and with no host set aside. **That is one turn, on other machines** than those that failed four times.
+The second step was at 99% after another 197 s, when the machines were given back.
 
 **Cost.** In such a job, a link that really is cut between two live hosts holds up its microbatches for 30 s, so that fault breaks the promise of 30 s. Idle links are also pinged a fifth as often.
 

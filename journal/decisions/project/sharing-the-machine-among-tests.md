@@ -56,3 +56,8 @@ No test's limit, timing, workload or seed has changed. The tests of Ray took tur
 - **Importing `torch._dynamo` only for compiled jobs.** It takes 1.4 to 2.4 s of a worker's start, beside 2.1 to 2.7 s for `torch`. But PyTorch 2.13 imports it by itself at the first call of a custom
   operator, of a dispatch mode or of an optimizer's constructor, and for a module on the meta device. Every pass calls `trimtab::choose`, so each forked worker would import it, where now their parent does so once.
   A gain needs an uncompiled path without custom operators, and the trial would still not share it.
+
+## Two later failures of whole runs
+
+- On `2dc8e8fb`, the test of units failed. It hashes the batch layout as printed, which had gained a field that changes no bit. The field was moved out, and the digest is unchanged.
+- On `958b2e00`, the step `known` failed, since a new line of the known issues named no expected failure. That limit now stands in the issue on slow recoveries, which has one.
