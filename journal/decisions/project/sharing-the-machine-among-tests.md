@@ -61,3 +61,7 @@ No test's limit, timing, workload or seed has changed. The tests of Ray took tur
 
 - On `2dc8e8fb`, the test of units failed. It hashes the batch layout as printed, which had gained a field that changes no bit. The field was moved out, and the digest is unchanged.
 - On `958b2e00`, the step `known` failed, since a new line of the known issues named no expected failure. That limit now stands in the issue on slow recoveries, which has one.
+- On `958b2e00`, `a_sweep_is_trimmed_by_the_pool_and_cancelled_with_one_command` also failed. The diverged run was cancelled, but the one with a tiny rate was not within 240 s, and the log shows no fault.
+  A run can fall behind only those that have come as far, as the guide says. That run had a step's lead at the change of leader, and probably kept ahead of the good one on the crowded cores. The log has no later steps, so this is an inference.
+  If so, the test assumes an order that nothing ensures. **It is not fixed.** It had passed on `2dc8e8fb`, and 22 further runs on a quiet machine did not repeat the failure.
+  Either the test must let the good run get ahead, or a run that leads must be judged at the newest step that a rival has reached.
