@@ -9,6 +9,7 @@ import json
 import os
 import time
 import tomllib
+from collections.abc import Iterable
 from pathlib import Path
 
 WORKLOAD = os.environ.get("AUDIT_WORKLOAD", "second")
@@ -50,6 +51,15 @@ def result(step):
         [layer["demand"], layer["dropped"], layer["rerouted"], layer["bias_e4"]] for layer in step["layers"]
     ]
     return fingerprint([step["digest"], step["loss"], step["heldout_loss"], step["metrics"], layers])
+
+
+def report(verdicts: Iterable[tuple[object, str]], label: str = "") -> bool:
+    """Prints each as it comes, and gives whether a promise was broken."""
+    is_broken = False
+    for held, what in verdicts:
+        print(f"{label:27} {'held' if held else 'BROKEN':7} {what.removesuffix(' []')}".lstrip(), flush=True)
+        is_broken |= not held
+    return is_broken
 
 
 class Log:

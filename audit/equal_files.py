@@ -6,7 +6,6 @@ After each turn every job must pass `verify`, and have the records that it had a
 processes are killed while the jobs train, and the jobs must go on without each one disk in turn, and without the store.
 """
 
-import argparse
 import itertools
 import json
 import random
@@ -22,6 +21,7 @@ from common import fingerprint, result
 from pool import make_data
 from rebuild import patiently, rebuild
 from scenarios.cluster import HOSTS, Cluster
+from spot_pool import new_parser
 
 STEPS, JOBS_MAX, TURNS_PER_REBUILD = 300, 4, 8
 JOB = f"""steps = {STEPS}
@@ -215,10 +215,7 @@ class Run:
 
 def main(kind: type[Run], description: str) -> None:
     name = Path(sys.argv[0]).stem
-    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("program", type=Path)
-    parser.add_argument("seed", type=int)
-    parser.add_argument("folder", type=Path, help="a new folder")
+    parser = new_parser(description)
     parser.add_argument("--seconds", type=float, default=300)
     options = parser.parse_args()
     run = kind(options.program, options.seed, options.folder.resolve())

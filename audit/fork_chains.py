@@ -6,14 +6,14 @@ The jobs learn nothing, so a step's loss identifies its batch. A fork must read 
 less those that it is told to skip. It exits with 1 if one does not.
 """
 
-import argparse
-import json
-import random
-import subprocess
 import sys
-from collections.abc import Iterator
-from pathlib import Path
+from collections.abc import Callable
 from typing import Any
+
+from common import report
+from pool import sh
+from scenarios.cluster import Cluster
+from spot_pool import Verdicts, draw, new_parser
 
 STEPS, FORKS = 36, 5
 JOB = f"""steps = {STEPS}
@@ -26,7 +26,6 @@ numerics.factors = "int16"
 eval = {{ every = 0, tokens = 256 }}
 save.keep_every = 1
 """
-draw = random.Random()
 
 
 def phases(key: str, bodies: list[str]) -> str:
@@ -42,23 +41,12 @@ def mixture() -> str:
     return phases("data.mixture", ["weights={a=1}", "weights={a=1,b=2}", "weights={a=7,b=3}"])
 
 
-class Pool:
-    def __init__(self, program: Path, folder: Path) -> None:
-        self.program, self.folder = program, folder
+def chain(pool: Callable[..., list[Any]], file: str, job: str) -> Verdicts:
+    def batches(job: str) -> list[object]:
+        return [(it["tokens"], it["loss"]) for it in pool("steps", job)]
 
-    def __call__(self, *words: str) -> list[Any]:
-        argv = [str(self.program), *words, "--json", *(["--dir=pool"] if words[0] != "data" else [])]
-        done = subprocess.run(argv, cwd=self.folder, capture_output=True, text=True, check=False)
-        assert done.returncode == 0, f"{words}: {done.stderr[-500:]}"
-        return [json.loads(line) for line in done.stdout.splitlines()]
-
-    def batches(self, job: str) -> list[object]:
-        return [(it["tokens"], it["loss"]) for it in self("steps", job)]
-
-
-def chain(pool: Pool, job: str) -> Iterator[tuple[bool, str]]:
     keys = [ramp(), mixture(), f"--set=data.order={draw.choice(['shuffled', 'sequential'])}"]
-    pool("submit", "job.toml", f"--id={job}", *keys, *draw.choice([[], ["--set=data.skip_steps=[3,[9,12]]"]]))
+    pool("submit", file, f"--id={job}", *keys, *draw.choice([[], ["--set=data.skip_steps=[3,[9,12]]"]]))
     step = 1
     for _ in range(FORKS):
         parent, job, step = job, f"{job}f", step + draw.choice([0, 1, 4])
@@ -68,36 +56,30 @@ def chain(pool: Pool, job: str) -> Iterator[tuple[bool, str]]:
             continue
         skipped = draw.sample(range(step + 1, step + 12), draw.randint(0, 3))
         pool(*fork, *([f"--set=data.skip_steps={skipped}"] if skipped else []))
-        due = [it for number, it in enumerate(pool.batches(parent), 1) if number not in skipped]
-        yield pool.batches(job)[: len(due)] == due, f"{job}, from step {step}, lacks only {sorted(skipped)}"
+        due = [it for number, it in enumerate(batches(parent), 1) if number not in skipped]
+        yield batches(job)[: len(due)] == due, f"{job}, from step {step}, lacks only {sorted(skipped)}"
     pool("verify", job)
 
 
-def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("program", type=Path)
-    parser.add_argument("seed", type=int)
-    parser.add_argument("folder", type=Path, help="a new folder")
+if __name__ == "__main__":
+    parser = new_parser(__doc__)
     parser.add_argument("--chains", type=int, default=8)
     options = parser.parse_args()
     draw.seed(options.seed)
     (folder := options.folder.resolve()).mkdir()
-    pool = Pool(options.program.resolve(), folder)
+    (folder / "trimtab").symlink_to(options.program.resolve())
     for name in "ab":
         (folder / f"{name}.txt").write_text("".join(draw.choices("etaoin shrdlu", k=9000)))
-    (folder / "job.toml").write_text(f'{JOB}data.path = "{folder}/data"\n')
-    pool("data", "prepare", "data", "--source=a=a.txt", "--source=b=b.txt", "--vocab=256")
-    pool("cluster", "up", "--hosts=2", "--threads=1")
-    is_broken = False
+    (file := folder / "job.toml").write_text(f'{JOB}data.path = "{folder}/data"\n')
+    sh(f"cd {folder}; ./trimtab data prepare data --source=a=a.txt --source=b=b.txt --vocab=256")
+    cluster = Cluster(folder, folder, "embedded", 2)
+
+    def must(*words: str) -> list[Any]:
+        status, lines = cluster(*words, timeout=None)
+        assert status == 0, f"{words} exited with {status}"
+        return list(lines)
+
     try:
-        for number in range(options.chains):
-            for held, what in chain(pool, f"j{number}"):
-                print(f"{'held' if held else 'BROKEN':7} {what}", flush=True)
-                is_broken |= not held
+        sys.exit(report(it for n in range(options.chains) for it in chain(must, str(file), f"j{n}")))
     finally:
-        pool("cluster", "down")
-    return is_broken
-
-
-if __name__ == "__main__":
-    sys.exit(main())
+        cluster("cluster", "down")

@@ -3,16 +3,15 @@
 The job's two hosts share a rack. Two more are idle, each in a rack of its own. Nothing else fails.
 """
 
-import argparse
 import itertools
 import json
 import sys
 import time
-from pathlib import Path
 
 import ailments
 import testbed
 from client import Client
+from common import report
 from prepare import prepare
 from promises import RECOVERY_SECONDS
 
@@ -63,12 +62,5 @@ def run(folder, program):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="a new folder")
-    parser.add_argument("--program", default="target/release/trimtab")
-    options = parser.parse_args()
-    testbed.isolate()
-    verdicts = list(run(options.folder.resolve(), options.program))
-    for held, what in verdicts:
-        print(f"{'idle_host':27} {'held' if held else 'BROKEN':7} {what}")
-    sys.exit(not all(held for held, _ in verdicts))
+    options = testbed.begin(__doc__)
+    sys.exit(report(run(options.folder, options.program), "idle_host"))

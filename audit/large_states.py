@@ -3,27 +3,24 @@
     python3 audit/large_states.py PROGRAM SEED FOLDER DISKS [--only PATTERN] [--set KEY=VALUE] [--mbit N]
 
 The job has 4.2 GB of state on two hosts, and few tokens a step. The hosts' folders go into DISKS, which needs 30 GB.
+With an even seed the stable hosts only store, so that all that they hold has reached them as gradients.
 The seed orders the episodes, and draws their victims and moments. Every record, and the last export, must be that of one
 host that met no fault. It exits with 1 if a promise was broken.
 """
 
-import argparse
 import hashlib
-import re
 import shutil
 import signal
 import subprocess
 import sys
 import threading
 import time
-import traceback
-from collections.abc import Callable
 from pathlib import Path
 
-from midstep import JOB, draw, objects, results, saves
-from pool import Node, isolate, now, sh
-from spot import PATIENCE, RECOVERY, crash, give_notice, leader, narrow_links, vanish
-from spot_pool import BUILT_IN, SpotPool, Verdicts, report, within
+from midstep import JOB, objects, results, saves
+from pool import Node, now, sh
+from spot import EPISODES, RECOVERY, Episode, crash, episode, give_notice, leader, vanish
+from spot_pool import PATIENCE, SpotPool, Verdicts, draw, matching, pool_parser, within
 
 KEYS: dict[str, object] = {
     "name": JOB,
@@ -43,13 +40,7 @@ KEYS: dict[str, object] = {
     "eval.tokens": 256,
     "save.rollback_share": 0,
 }
-Episode = Callable[[SpotPool], None]
-EPISODES: list[Episode] = []
-
-
-def episode(function: Episode) -> Episode:
-    EPISODES.append(function)
-    return function
+EPISODES.clear()
 
 
 def trainer(pool: SpotPool) -> Node:
@@ -176,17 +167,6 @@ def spot_hosts_vanish_while_a_paused_job_is_made_whole(pool: SpotPool) -> None:
     pool.must("resume", JOB)
 
 
-class LargePool(SpotPool):
-    """With `stable_hosts_train` off, all that they hold has reached them as gradients."""
-
-    stable_hosts_train = True
-
-    def argv(self, node: Node) -> list[str]:
-        is_store = node in self.stable and not self.stable_hosts_train
-        words = [word.replace("--threads=1", "--threads=2") for word in super().argv(node)]
-        return words + ["--storage-only"] * is_store + ["--memory-mib=8000"] * (node in self.hosts)
-
-
 def digests_of_weights(folder: Path) -> list[str]:
     digests = []
     for path in sorted(folder.glob("*.safetensors")):
@@ -242,52 +222,38 @@ def play(pool: SpotPool, action: Episode) -> tuple[bool, str]:
 
 
 def run(pool: SpotPool, episodes: list[Episode], disks: Path) -> Verdicts:
-    try:
-        pool.begin_recording()
-        pool.must("submit", pool.job_file, f"--id={JOB}", "--no-wait")
-        pool.jobs.add(JOB)
-        saves(pool, 2)
-        print(f"A step takes {saves(pool, 2):.1f} s.", flush=True)
-        for action in episodes:
-            try:
-                yield play(pool, action)
-            except AssertionError as error:
-                yield False, f"{action.__name__}: {error}"
-                pool.start()
-                break
-        yield from last_checks(pool, disks)
-    except AssertionError:
-        yield False, traceback.format_exc(limit=-3)
-    finally:
-        pool.end_recording()
-        crash(*pool.nodes)
-        shutil.rmtree(disks)
-
-
-def main() -> bool:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("program", type=Path)
-    parser.add_argument("seed", type=int, help="with an even one, the stable hosts only store")
-    parser.add_argument("folder", type=Path, help="for the job file, the record and the logs")
-    parser.add_argument("disks", type=Path, help="a new folder, which is removed at the end")
-    parser.add_argument("--only", default="", help="a pattern for the episodes' names")
-    parser.add_argument("--set", action="append", default=[], help="a key of the job")
-    parser.add_argument("--mbit", type=int, help="narrows each host's link")
-    options = parser.parse_args()
-    isolate()
-    draw.seed(options.seed)
-    (disks := options.disks.resolve()).mkdir()
-    pool = LargePool(options.program.resolve(), options.folder, BUILT_IN, 3)
-    pool.stable_hosts_train = options.seed % 2 == 1
-    for host in pool.hosts:
-        host.dir = disks / host.name
-    if options.mbit:
-        narrow_links(pool, options.mbit)
-    pool.write_job(KEYS, options.set)
-    episodes = [it for it in EPISODES if re.search(options.only, it.__name__)]
-    draw.shuffle(episodes)
-    return report(run(pool, episodes, disks))
+    pool.submit(JOB)
+    saves(pool, 2)
+    print(f"A step takes {saves(pool, 2):.1f} s.", flush=True)
+    for action in episodes:
+        try:
+            yield play(pool, action)
+        except AssertionError as error:
+            yield False, f"{action.__name__}: {error}"
+            pool.start()
+            break
+    yield from last_checks(pool, disks)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    parser = pool_parser(__doc__)
+    parser.add_argument("disks", type=Path, help="a new folder, which is removed at the end")
+    options = parser.parse_args()
+    pool = SpotPool(options, 3)
+    (disks := options.disks.resolve()).mkdir()
+    # A full archive must not also fill the disk of the store.
+    sh(f"mount -t tmpfs -o size=2g archive {pool.archive}; {pool.program} archive init {pool.archive}")
+    pool.threads = 2
+    for host in pool.hosts:
+        host.dir = disks / host.name
+        pool.flags[host] += ["--storage-only"] * (host in pool.stable and options.seed % 2 == 0)
+        pool.flags[host] += [] if options.host_flag else ["--memory-mib=8000"]
+    if options.mbit:
+        pool.narrow_links(options.mbit)
+    pool.write_job(KEYS)
+    draw.shuffle(episodes := matching(options.only, EPISODES))
+    try:
+        sys.exit(pool.play(run(pool, episodes, disks)))
+    finally:
+        crash(*pool.nodes)
+        shutil.rmtree(disks)

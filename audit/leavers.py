@@ -11,12 +11,11 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-import spot
 from pool import Node
-from spot import PATIENCE, draw, episode, fork, give_notice, leader, vanish
-from spot_pool import SpotPool, within
+from spot import EPISODES, episode, fork, give_notice, leader, main, vanish
+from spot_pool import PATIENCE, SpotPool, draw, within
 
-spot.EPISODES.clear()
+EPISODES.clear()
 
 
 def damage_a_stable_disk(pool: SpotPool) -> Node:
@@ -78,4 +77,4 @@ def notices_come_in_bursts_while_a_disk_is_full(pool: SpotPool) -> None:
 
 
 if __name__ == "__main__":
-    sys.exit(spot.main())
+    sys.exit(main(EPISODES, __doc__))

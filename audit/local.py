@@ -2,10 +2,9 @@
 
 Lost hosts and cut links stay so for over 30 s, so that recovery cannot wait for the healing.
 The timetable never destroys a last copy. Where it takes away more than a pool can run without, it notes an outage.
-This one is for the workloads `short`, `first` and `second`; targeted.py has the others.
+This one is for the workloads `short` and `second`; targeted.py has the others.
 """
 
-import argparse
 import itertools
 import subprocess
 import sys
@@ -92,15 +91,14 @@ def timetable(controls, hosts, log):
     yield 212; log.note("outage"); each(controls, "wipe:etcd", "start:etcd"); log.note("outage-over")
     yield 235; each(hosts[7:8], "corrupt", "kill", "start")
     yield 255
-    if WORKLOAD == "second":
-        each(controls, "snapshot:etcd")
-        yield 270; log.note("outage"); each(controls, "roll_back:etcd", "start:etcd"); each(controls[:1], "recover:etcd"); log.note("outage-over")
-        yield 290; each(controls, "snapshot:etcd"); each(hosts[8:9], "kill")
-        yield 305; log.note("outage"); each(hosts + controls, "kill"); each(hosts, "census"); each(controls, "roll_back:etcd")
-        yield 308; each(controls + hosts[8:11], "start"); each(controls[:1], "recover:etcd")
-        yield 328; each(hosts, "start"); log.note("outage-over")
-        yield 350; each(hosts[9:10], "corrupt", "kill", "start")
-        yield 370
+    each(controls, "snapshot:etcd")
+    yield 270; log.note("outage"); each(controls, "roll_back:etcd", "start:etcd"); each(controls[:1], "recover:etcd"); log.note("outage-over")
+    yield 290; each(controls, "snapshot:etcd"); each(hosts[8:9], "kill")
+    yield 305; log.note("outage"); each(hosts + controls, "kill"); each(hosts, "census"); each(controls, "roll_back:etcd")
+    yield 308; each(controls + hosts[8:11], "start"); each(controls[:1], "recover:etcd")
+    yield 328; each(hosts, "start"); log.note("outage-over")
+    yield 350; each(hosts[9:10], "corrupt", "kill", "start")
+    yield 370
     # fmt: on
 
 
@@ -130,9 +128,5 @@ def record(folder, program):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="a new folder")
-    parser.add_argument("--program", default="target/release/trimtab")
-    options = parser.parse_args()
-    testbed.isolate()
-    record(options.folder.resolve(), options.program)
+    options = testbed.begin(__doc__)
+    record(options.folder, options.program)

@@ -3,12 +3,10 @@
 The pool has six hosts, of which the job wants five, and three servers. Nothing else fails.
 """
 
-import argparse
 import itertools
 import json
 import sys
 import time
-from pathlib import Path
 
 import testbed
 from client import Client
@@ -55,10 +53,5 @@ def run(folder, program, share):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="a new folder")
-    parser.add_argument("share", type=float)
-    parser.add_argument("--program", default="target/release/trimtab")
-    options = parser.parse_args()
-    testbed.isolate()
-    sys.exit(not run(options.folder.resolve(), options.program, options.share))
+    options = testbed.begin(__doc__, share={"type": float})
+    sys.exit(not run(options.folder, options.program, options.share))

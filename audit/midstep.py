@@ -9,30 +9,26 @@ rerouting must be that of one host that met no fault. It exits with 1 if a promi
 
 import itertools
 import json
-import random
-import re
 import signal
 import subprocess
 import sys
 import threading
 import time
-import traceback
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from pool import Node, begin, new_parser, now, sh
-from spot import PATIENCE, RECOVERY, crash, leader, narrow_links
-from spot_pool import BUILT_IN, PYTORCH, SpotPool, Verdicts, within
+from pool import Node, now, sh
+from spot import RECOVERY, crash, leader
+from spot_pool import PATIENCE, SpotPool, Verdicts, draw, matching, pool_parser, within
 
 JOB, BUSIEST_HOST, WINDOW = "job", 1.3, 100
 RESULTS = ["step", "digest", "tokens", "loss", "heldout_loss", "gradient_norm", "sources", "metrics"]
 OPTIONAL_RESULTS = ["update_skipped", "heldout_by_set"]
 LAYER_RESULTS = ["demand", "dropped", "rerouted", "overridden", "bias_e4"]
 Record = dict[str, Any]
-draw = random.Random()
 
 
 def draw_job(has_code: bool) -> dict[str, object]:
@@ -81,30 +77,14 @@ def draw_job(has_code: bool) -> dict[str, object]:
     return {key: draw.choice(values) for key, values in (choices | (own if has_code else built_in)).items()}
 
 
-class MixedPool(SpotPool):
-    """Its hosts differ in their threads and their instruction sets."""
-
-    next_release: Path | None = None
-
-    def rehearse_an_upgrade(self) -> None:
-        """Whatever restarts once the job has begun speaks the next protocol."""
-        mark, self.next_release = b"protocols ahead of release: ", self.root / "next-release"
-        program = Path(self.program).read_bytes()
-        assert program.count(mark + b"0") == 1
-        self.next_release.write_bytes(program.replace(mark + b"0", mark + b"1"))
-        self.next_release.chmod(0o755)
-
-    def argv(self, node: Node) -> list[str]:
-        words = super().argv(node)
-        if self.next_release and self.jobs and words[0] == str(self.program):
-            words[0] = str(self.next_release)
-        if node in self.hosts:
-            words.append(f"--notice={draw.choice([2, 6, 25])}")
-        if node in self.hosts and self.model != PYTORCH:
-            words[words.index("--threads=1")] = f"--threads={draw.randint(1, 3)}"
-            if draw.random() < 0.4 and " avx2 " in Path("/proc/cpuinfo").read_text():
-                return ["env", "TRIMTAB_SIMD=avx2", *words]
-        return words
+def rehearse_an_upgrade(pool: SpotPool) -> None:
+    """Whatever restarts from now on speaks the next protocol."""
+    mark, next_release = b"protocols ahead of release: ", pool.root / "next-release"
+    program = Path(pool.program).read_bytes()
+    assert program.count(mark + b"0") == 1
+    next_release.write_bytes(program.replace(mark + b"0", mark + b"1"))
+    next_release.chmod(0o755)
+    pool.later, pool.upgraded = str(next_release), set(pool.nodes)
 
 
 Fault = Callable[[SpotPool, Node, ExitStack], None]
@@ -164,8 +144,8 @@ def planned_notice(pool: SpotPool, host: Node, undo: ExitStack) -> None:
 
 @fault
 def planned_drain(pool: SpotPool, host: Node, undo: ExitStack) -> None:
-    pool.must("drain", host.name, "--no-wait")
-    undo.callback(pool.must, "drain", host.name, "--undo")
+    pool.must("drain", pool.ids[host], "--no-wait")
+    undo.callback(pool.must, "drain", pool.ids[host], "--undo")
 
 
 @fault
@@ -247,7 +227,7 @@ def last_checks(pool: SpotPool, order: str = "pause") -> Verdicts:
     recoveries = objects(pool.must("status", JOB))[0]["recoveries"]
     seconds = max((it["serving_seconds"] or 0 for it in recoveries), default=0)
     yield seconds < RECOVERY, f"by the pool's own account, lost experts were served within {seconds:.1f} s"
-    yield within(RECOVERY, lambda: pool.command("verify", JOB)[0] == 0), "verify passes"
+    yield pool.verifies(JOB, RECOVERY), "verify passes"
     argv = [pool.program, "run", str(pool.job_file), "--hosts=1", "--threads=4", "--json", clean]
     with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as process:
         answers = objects("".join(itertools.islice(process.stdout or [], len(records))))
@@ -279,51 +259,32 @@ def last_checks(pool: SpotPool, order: str = "pause") -> Verdicts:
     yield from pool.judge([None, *(it["digest"] for it in answers)])
 
 
-def run(pool: SpotPool, faults: list[Fault], rounds: int, steps: int) -> Verdicts:
-    try:
-        pool.begin_recording()
-        pool.must("submit", pool.job_file, f"--id={JOB}", "--no-wait")
-        pool.jobs.add(JOB)
-        assert within(3 * PATIENCE, lambda: pool.step(JOB)), f"it does not begin: {pool.command('queue')}"
-        step, began = pool.step(JOB), now()
-        saves(pool, 2)
-        step_seconds = (now() - began) / (pool.step(JOB) - step)
-        print(f"A step takes {step_seconds:.1f} s.")
-        for host in pool.hosts:
-            host.back_up()
-        for _ in range(rounds):
-            yield play(pool, faults, step_seconds)
-        while pool.step(JOB) < steps:
-            saves(pool, 1)
-        yield from last_checks(pool)
-    except AssertionError:
-        yield False, traceback.format_exc(limit=-2)
-    finally:
-        pool.end_recording()
-
-
-def main() -> bool:
-    parser = new_parser(__doc__)
-    parser.add_argument("--rounds", type=int, default=12)
-    parser.add_argument("--steps", type=int, default=0, help="the fewest; the load is judged from 100 on")
-    parser.add_argument("--only", default="", help="a pattern for the faults' names")
-    parser.add_argument("--set", action="append", default=[], help="a key of the job, in place of its draw")
-    parser.add_argument("--mbit", type=int, default=10_000, help="narrows each host's link")
-    parser.add_argument("--pytorch", action="store_true", help="the job brings its own model")
-    parser.add_argument("--upgrade", action="store_true", help="each restart also upgrades that process")
-    options = begin(parser, draw)
-    pool = MixedPool(options.program.resolve(), options.folder, PYTORCH if options.pytorch else BUILT_IN, 4)
-    narrow_links(pool, options.mbit)
-    if options.upgrade:
-        pool.rehearse_an_upgrade()
-    pool.write_job(draw_job(options.pytorch), options.set)
-    is_broken = False
-    faults = [it for it in FAULTS if re.search(options.only, it.__name__)]
-    for held, what in run(pool, faults, options.rounds, options.steps):
-        print(f"{'held' if held else 'BROKEN':7} {what.removesuffix(' []')}", flush=True)
-        is_broken |= not held
-    return is_broken
+def run(pool: SpotPool, faults: list[Fault], rounds: int, steps: int, upgrades: bool) -> Verdicts:
+    pool.submit(JOB)
+    if upgrades:
+        rehearse_an_upgrade(pool)
+    pool.await_first_step(JOB, 3 * PATIENCE)
+    step, began = pool.step(JOB), now()
+    saves(pool, 2)
+    step_seconds = (now() - began) / (pool.step(JOB) - step)
+    print(f"A step takes {step_seconds:.1f} s.")
+    for host in pool.hosts:
+        host.back_up()
+    for _ in range(rounds):
+        yield play(pool, faults, step_seconds)
+    while pool.step(JOB) < steps:
+        saves(pool, 1)
+    yield from last_checks(pool)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    parser = pool_parser(__doc__)
+    parser.add_argument("--rounds", type=int, default=12)
+    parser.add_argument("--steps", type=int, default=0, help="the fewest; the load is judged from 100 on")
+    parser.add_argument("--upgrade", action="store_true", help="each restart also upgrades that process")
+    options = parser.parse_args()
+    pool = SpotPool(options, 4, mixed=True)
+    pool.narrow_links(pool.mbit)
+    pool.write_job(draw_job(options.pytorch))
+    faults = matching(options.only, FAULTS)
+    sys.exit(pool.play(run(pool, faults, options.rounds, options.steps, options.upgrade)))

@@ -8,6 +8,7 @@ begins the job and gives the answers, half of the hosts are upgraded at once, an
 It exits with 1 if a promise was broken, or if no step outlived a host.
 """
 
+import argparse
 import json
 import os
 import re
@@ -15,16 +16,14 @@ import sys
 import textwrap
 import time
 import tomllib
-import traceback
 from contextlib import ExitStack
-from functools import partial
 from pathlib import Path
 
-from midstep import FAULTS, JOB, Fault, Record, draw, fault, last_checks, objects, saves
-from pool import Node, begin, new_parser, now, sh
-from spot import PATIENCE, RECOVERY, crash, narrow_links
-from spot_pool import SpotPool, Verdicts, report, within
-from whole_layers import COMMON, KINDS, WHOLE, LayersPool, submit, verifies
+from midstep import FAULTS, JOB, Fault, Record, fault, last_checks, objects, planned_notice, saves
+from pool import Node, now, sh
+from spot import RECOVERY, crash
+from spot_pool import PATIENCE, SpotPool, Verdicts, draw, matching, pool_parser, within
+from whole_layers import COMMON, KINDS, WHOLE, check_other_jobs
 
 LONG: dict[str, list[object]] = {
     "hosts": [9, 10, 11],
@@ -74,17 +73,6 @@ LONG_KINDS: dict[str, dict[str, list[object]]] = KINDS | {
 ALARMS = re.compile(r"panicked|quarantin| ERROR |step was refused")
 
 
-class LargerPool(LayersPool):
-    spot_count = 7
-    host_flags: tuple[str, ...] = ()
-    microbatch: int
-    aims: list[int]
-    """The steps, of two passes each, in which the first rounds fall."""
-
-    def argv(self, node: Node) -> list[str]:
-        return [*super().argv(node), *self.host_flags * (node in self.hosts)]
-
-
 @fault
 def host_restarts_at_once(pool: SpotPool, host: Node, undo: ExitStack) -> None:
     crash(host)
@@ -113,15 +101,14 @@ def spot_hosts_die(pool: SpotPool, host: Node, undo: ExitStack) -> None:
 
 @fault
 def spot_hosts_get_notice(pool: SpotPool, host: Node, undo: ExitStack) -> None:
-    notice = next(it for it in FAULTS if it.__name__ == "planned_notice")
     for it in draw.sample(pool.spot, draw.choice([2, 3, len(pool.spot)])):
-        notice(pool, it, undo)
+        planned_notice(pool, it, undo)
 
 
 @fault
 def owner_turns_whole_layers_off(pool: SpotPool, host: Node, undo: ExitStack) -> None:
-    submit(pool, "--set=parallelism.whole_layers=false")
-    undo.callback(submit, pool, WHOLE)
+    pool.submit(JOB, "parallelism.whole_layers=false")
+    undo.callback(pool.submit, JOB, WHOLE)
 
 
 @fault
@@ -172,7 +159,7 @@ def steps_after(pool: SpotPool, step: int) -> list[Record]:
     return list(pool.ask("GET", f"jobs/{JOB}/steps?after={step}")[1]["steps"])
 
 
-def upgrade_what_the_job_needs(pool: LargerPool, step: int) -> None:
+def upgrade_what_the_job_needs(pool: SpotPool, step: int) -> None:
     """A job uses the hosts of one release. If neither has its `min_hosts` left, it rightly waits for the operator."""
 
     def waits() -> bool:
@@ -182,24 +169,24 @@ def upgrade_what_the_job_needs(pool: LargerPool, step: int) -> None:
         )
 
     if within(RECOVERY, lambda: pool.step(JOB) > step or waits()) and waits():
-        for host in set(pool.stable) - pool.upgraded:
-            host.kill()
-            pool.upgraded.add(host)
-            host.start()
+        pool.upgrade(*set(pool.stable) - pool.upgraded)
 
 
-def play(pool: LargerPool, first: list[Fault], second: list[Fault]) -> tuple[bool, str]:
-    """At most one stable host is harmed, which three copies allow beside any spot hosts."""
+def play(pool: SpotPool, first: list[Fault], second: list[Fault], aims: list[int]) -> tuple[bool, str]:
+    """At most one stable host is harmed, which three copies allow beside any spot hosts.
+
+    `aims` are the steps, of two passes each, in which the next rounds fall.
+    """
     assert within(PATIENCE, lambda: pool.has_copies(JOB)), "the copies are not replaced"
     pool.stores[0].back_up()
     saves(pool, 1)
-    aim = pool.aims.pop(0) if pool.aims else 0
+    aim = aims.pop(0) if aims else 0
     while pool.step(JOB) < aim - 1:
         saves(pool, 1)
     before = pool.step(JOB)
     last = steps_after(pool, before - 1)[0]
     working = {host for layer in last["layers"] for host in layer["host_load"]}
-    hosts = [it for it in pool.spot if it.name in working] or pool.spot
+    hosts = [it for it in pool.spot if pool.ids[it] in working] or pool.spot
     hosts = draw.sample(hosts, min(len(hosts), draw.choice([1, 2, 2, 2, 3])))
     if draw.random() < 0.25:
         hosts[draw.randrange(len(hosts))] = draw.choice([pool.stable[0], draw.choice(pool.stable)])
@@ -226,88 +213,64 @@ def play(pool: LargerPool, first: list[Fault], second: list[Fault]) -> tuple[boo
     return seconds < RECOVERY, f"{at} after {before}: {', '.join(names)}: {seconds:.1f} s, recomputed {again}"
 
 
-def upgrade(pool: LargerPool, nodes: list[Node]) -> None:
+def upgrade(pool: SpotPool, nodes: list[Node]) -> None:
     pool.program = pool.later
-    for node in nodes:
-        node.kill()
-        pool.upgraded.add(node)
-        node.start()
+    pool.upgrade(*nodes)
     assert pool.await_hosts(), "the upgraded hosts do not come back"
 
 
-def run(pool: LargerPool, first: list[Fault], second: list[Fault], seconds: float) -> Verdicts:
-    try:
-        end = now() + seconds
-        pool.begin_recording()
-        submit(pool, *[WHOLE] * (pool.earlier == pool.later))
-        assert within(PATIENCE, lambda: pool.step(JOB)), f"it does not begin: {pool.command('queue')}"
-        for host in pool.hosts:
-            host.back_up()
-        if pool.earlier != pool.later:
-            upgrade(pool, pool.servers + draw.sample(pool.hosts, len(pool.hosts) // 2))
-            while now() < end - seconds / 3:
-                yield play(
-                    pool, first, [it for it in second if not re.search("layout|layers|limits", it.__name__)]
-                )
-            upgrade(pool, pool.hosts)
-            submit(pool, WHOLE)
-        while now() < end:
-            yield play(pool, first, second)
-        for job in pool.jobs - {JOB}:
-            assert within(PATIENCE, lambda: pool.step(JOB) >= max(map(pool.step, pool.jobs))), "it hangs"
-            yield within(RECOVERY, partial(verifies, pool, job)), f"{job} is whole"
-        pool.program = pool.earlier
-        saves(pool, 1)
-        time.sleep(0.5)
-        host_restarts_at_once(pool, draw.choice(pool.spot), ExitStack())
-        yield from last_checks(pool, "cancel")
-        logs = [line for it in pool.logs.glob("[hs]*.log") for line in it.read_text().splitlines()]
-        alarms = list(filter(ALARMS.search, logs))
-        yield not alarms, f"no step was refused, and no process panicked or logged an error {alarms[:3]}"
-        redone = {int(it) for it in re.findall(r"redoing the step .* step=(\d+)", "\n".join(logs))}
-        print("Redone for their scales or their capacity:", *sorted(redone))
-        records = objects(pool.must("steps", JOB))
-        kept = sum(0 < it["recomputed_microbatches"] < it["tokens"] // pool.microbatch for it in records)
-        yield bool(kept), f"{kept} interrupted steps kept some of their microbatches"
-    except AssertionError:
-        yield False, traceback.format_exc(limit=-2)
-    finally:
-        pool.end_recording()
+def run(pool: SpotPool, options: argparse.Namespace) -> Verdicts:
+    first, second = matching(options.first, FAULTS), matching(options.second, FAULTS)
+    seconds, end, aims = options.seconds, now() + options.seconds, [9, 17] * (options.kind == "bursts")
+    pool.submit(JOB, *[WHOLE] * (pool.earlier == pool.later))
+    pool.await_first_step(JOB)
+    for host in pool.hosts:
+        host.back_up()
+    if pool.earlier != pool.later:
+        upgrade(pool, pool.servers + draw.sample(pool.hosts, len(pool.hosts) // 2))
+        while now() < end - seconds / 3:
+            yield play(pool, first, matching("^(?!.*(layout|layers|limits))", second), aims)
+        upgrade(pool, pool.hosts)
+        pool.submit(JOB, WHOLE)
+    while now() < end:
+        yield play(pool, first, second, aims)
+    yield from check_other_jobs(pool)
+    pool.program = pool.earlier
+    saves(pool, 1)
+    time.sleep(0.5)
+    host_restarts_at_once(pool, draw.choice(pool.spot), ExitStack())
+    yield from last_checks(pool, "cancel")
+    logs = [line for it in pool.logs.glob("[hs]*.log") for line in it.read_text().splitlines()]
+    alarms = list(filter(ALARMS.search, logs))
+    yield not alarms, f"no step was refused, and no process panicked or logged an error {alarms[:3]}"
+    redone = {int(it) for it in re.findall(r"redoing the step .* step=(\d+)", "\n".join(logs))}
+    print("Redone for their scales or their capacity:", *sorted(redone))
+    records = objects(pool.must("steps", JOB))
+    microbatch = tomllib.loads(pool.job_file.read_text())["parallelism"]["microbatch_tokens"]
+    kept = sum(0 < it["recomputed_microbatches"] < it["tokens"] // microbatch for it in records)
+    yield bool(kept), f"{kept} interrupted steps kept some of their microbatches"
 
 
-def main() -> bool:
-    parser = new_parser(__doc__)
+def set_up(parser: argparse.ArgumentParser) -> tuple[SpotPool, argparse.Namespace]:
     parser.add_argument("--kind", choices=LONG_KINDS, default="tiny")
     parser.add_argument("--seconds", type=int, default=120, help="after which no round begins")
     parser.add_argument("--first", default="host|notice|link|process", help="a pattern for the events' names")
     parser.add_argument("--second", default="", help="the same for a round's later events")
-    parser.add_argument("--set", action="append", default=[], help="a key of the job, in place of its draw")
-    parser.add_argument("--host-flag", action="append", default=[], help="such as --memory-mib=200")
-    parser.add_argument("--earlier", type=Path, help="the build that begins the job")
-    parser.add_argument("--mbit", type=int, default=10_000, help="narrows each host's link")
-    options = begin(parser, draw)
-    pool = LargerPool(
-        (options.earlier or options.program).resolve(), options.program.resolve(), options.folder
-    )
+    options = parser.parse_args()
+    pool = SpotPool(options, 4, 7, mixed=True)
     if options.kind in TEXTS:
         TEXTS[options.kind](pool)
-    pool.aims = [9, 17] * (options.kind == "bursts")
     os.environ.setdefault(
         "TRIMTAB_LOG", "info,step=debug,trimtab_train::step=debug,trimtab_train::dealing=debug"
     )
-    narrow_links(pool, options.mbit)
-    pool.host_flags = tuple(options.host_flag)
+    pool.narrow_links(pool.mbit)
     keys = {key: draw.choice(values) for key, values in (COMMON | LONG | LONG_KINDS[options.kind]).items()}
     if options.kind == "families":
         del keys["model.shared_experts"]
-    pool.write_job(keys | {"seed": options.seed}, options.set)
-    pool.microbatch = tomllib.loads(pool.job_file.read_text())["parallelism"]["microbatch_tokens"]
-    first, second = (
-        [it for it in FAULTS if re.search(pattern, it.__name__)]
-        for pattern in (options.first, options.second)
-    )
-    return report(run(pool, first, second, options.seconds))
+    pool.write_job(keys | {"seed": options.seed})
+    return pool, options
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    pool, options = set_up(pool_parser(__doc__))
+    sys.exit(pool.play(run(pool, options)))

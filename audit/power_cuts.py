@@ -5,7 +5,6 @@ The second job is large enough to keep a log by default, and to update its state
 The third has drops, and two of its hosts' folders are restored from copies, with no sync, before each cut.
 """
 
-import argparse
 import itertools
 import json
 import random
@@ -14,11 +13,10 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import testbed
 from client import Client
-from common import JOB_FILES, fingerprint, load, result
+from common import JOB_FILES, fingerprint, load, report, result
 from disks import remove
 from power import PoweredMachine, keep_disks, power_off, power_on
 from prepare import prepare
@@ -169,14 +167,5 @@ class Cuts:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="a new folder")
-    parser.add_argument("--program", default="target/release/trimtab")
-    parser.add_argument("--jobs", nargs="+", choices=JOBS, default=JOBS)
-    options = parser.parse_args()
-    testbed.isolate()
-    kept = True
-    for held, what in Cuts(options.folder.resolve(), options.program).run(options.jobs):
-        print(f"{'power_cuts':27} {'held' if held else 'BROKEN':7} {what}", flush=True)
-        kept &= held
-    sys.exit(not kept)
+    options = testbed.begin(__doc__, jobs={"nargs": "+", "choices": JOBS, "default": JOBS})
+    sys.exit(report(Cuts(options.folder, options.program).run(options.jobs), "power_cuts"))

@@ -13,13 +13,8 @@ from pathlib import Path
 from common import RACKS, WORKLOAD
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-VOCABULARY = {"first": 256, "sixth": 347, "seventh": 419, "eighth": 283}.get(WORKLOAD, 320)
+VOCABULARY = {"sixth": 347, "seventh": 419, "eighth": 283}.get(WORKLOAD, 320)
 SOURCES = {
-    "first": [
-        "charmap=/usr/share/i18n/charmaps/GB18030.gz",
-        "locales=/usr/share/i18n/locales",
-        "tcl=/usr/share/tcltk",
-    ],
     "second": [
         "unicode=/usr/share/perl/5.36.0/unicore",
         "mime=/usr/share/mime/application",

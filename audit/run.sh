@@ -4,7 +4,7 @@
 #
 #   audit/run.sh WORKLOAD FOLDER [PROGRAM]
 set -euo pipefail
-(($# == 2 || $# == 3)) || { echo "usage: $0 short|first|second|third|fourth|fifth|sixth|seventh|large FOLDER [PROGRAM]" >&2; exit 2; }
+(($# == 2 || $# == 3)) || { echo "usage: $0 short|second|third|fourth|fifth|sixth|seventh|large FOLDER [PROGRAM]" >&2; exit 2; }
 export AUDIT_WORKLOAD=$1 PYTHONDONTWRITEBYTECODE=1
 audit=$(dirname "$0") folder=$(realpath -m "$2")
 

@@ -4,6 +4,7 @@ A scenario yields `(held, what)` as the checks of promises.py do. One that raise
 """
 
 import argparse
+import importlib
 import re
 import sys
 import tempfile
@@ -11,23 +12,15 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from scenarios import answers, at_length, commands, damage, documents, forks, full_disks, groups, guards
-from scenarios import (
-    hostile_user,
-    hosts,
-    keeping,
-    last_halves,
-    launchers,
-    limits,
-    long_history,
-    model_checks,
-    newest_step,
-    odd_hosts,
-    other_halves,
-    tuning,
-)
-from scenarios import own_models, references, remainders, saves, shares, sick_hosts, size, steering, store
 from scenarios.cluster import Cluster
+
+FILES = """own_models long_history sick_hosts model_checks newest_step saves full_disks forks groups answers damage guards references
+limits store hosts shares commands odd_hosts steering documents remainders other_halves last_halves keeping tuning at_length launchers size"""
+FILES_WITH_LONE_SCENARIOS = "size odd_hosts at_length launchers remainders"
+
+
+def listed(files, name):
+    return [it for file in files.split() for it in getattr(importlib.import_module(f"scenarios.{file}"), name)]
 
 
 def full_name(scenario):
@@ -62,49 +55,8 @@ if __name__ == "__main__":
     parser.add_argument("--parallel", type=int, default=1)
     options = parser.parse_args()
     kept = []
-    for scenarios, parallel in (
-        (
-            own_models.SCENARIOS
-            + long_history.SCENARIOS
-            + sick_hosts.SCENARIOS
-            + model_checks.SCENARIOS
-            + newest_step.SCENARIOS
-            + saves.SCENARIOS
-            + full_disks.SCENARIOS
-            + forks.SCENARIOS
-            + groups.SCENARIOS
-            + answers.SCENARIOS
-            + damage.SCENARIOS
-            + guards.SCENARIOS
-            + references.SCENARIOS
-            + limits.SCENARIOS
-            + store.SCENARIOS
-            + hosts.SCENARIOS
-            + shares.SCENARIOS
-            + commands.SCENARIOS
-            + odd_hosts.SCENARIOS
-            + steering.SCENARIOS
-            + documents.SCENARIOS
-            + remainders.SCENARIOS
-            + other_halves.SCENARIOS
-            + last_halves.SCENARIOS
-            + keeping.SCENARIOS
-            + tuning.SCENARIOS
-            + at_length.SCENARIOS
-            + launchers.SCENARIOS
-            + size.SCENARIOS,
-            options.parallel,
-        ),
-        (
-            size.ALONE
-            + odd_hosts.ALONE
-            + at_length.ALONE
-            + launchers.ALONE
-            + remainders.ALONE
-            + hostile_user.SCENARIOS,
-            1,
-        ),
-    ):
+    alone = listed(FILES_WITH_LONE_SCENARIOS, "ALONE") + listed("hostile_user", "SCENARIOS")
+    for scenarios, parallel in (listed(FILES, "SCENARIOS"), options.parallel), (alone, 1):
         with ThreadPoolExecutor(parallel) as workers:
             kept += workers.map(
                 lambda scenario: run(options.pool.resolve(), scenario),

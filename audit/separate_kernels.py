@@ -25,7 +25,7 @@ from pathlib import Path
 
 os.environ["AUDIT_WORKLOAD"] = "sixth"
 
-from common import JOB_FILES, result
+from common import JOB_FILES, result, report
 from machine import Machine
 from prepare import prepare
 from testbed import isolate, shell
@@ -263,8 +263,5 @@ if __name__ == "__main__":
     prepare(POOL, program, [SERVER], HOSTS)
     (POOL / "pool.json").write_text(json.dumps({"servers": [SERVER], "members": [], "hosts": HOSTS, "racks": None}))
     shutil.copytree(Path(__file__).parent, POOL / "audit")
-    os.environ["SSL_CERT_FILE"], is_kept = str(POOL / "ca.pem"), True
-    for held, what in verdicts(linux, folder):
-        print(f"{'separate_kernels':27} {'held' if held else 'BROKEN':7} {what}", flush=True)
-        is_kept &= bool(held)
-    sys.exit(not is_kept)
+    os.environ["SSL_CERT_FILE"] = str(POOL / "ca.pem")
+    sys.exit(report(verdicts(linux, folder), "separate_kernels"))

@@ -7,22 +7,18 @@ The restored job must go on with the digests of one host. It exits with 1 if a p
 """
 
 import hashlib
-import random
 import shutil
 import signal
 import sys
 import threading
 import time
-import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from pool import begin, new_parser, sh
-from spot import PATIENCE, leader, vanish
-from spot_pool import BUILT_IN, SpotPool, Verdicts, report, within
+from spot import leader, vanish
+from spot_pool import BUILT_IN, PATIENCE, SpotPool, Verdicts, draw, pool_parser, within
 
 BASE = ["steps=2", "model.hidden=128", "model.expert_width=128", "model.experts=16"]
-draw = random.Random()
 
 
 def contents(folder: Path) -> dict[str, str]:
@@ -53,18 +49,12 @@ def spot_hosts_vanish_with_the_leader(pool: SpotPool) -> None:
     pool.start()
 
 
-def narrow_servers(pool: SpotPool, mbit: int) -> None:
-    """What they receive, so that an export lasts long enough to be harmed."""
-    for server in pool.servers:
-        sh(f"tc qdisc replace dev p{server.name} root tbf rate {mbit}mbit burst 128kb latency 50ms")
-
-
 def exports(pool: SpotPool, job: str, rounds: int) -> Verdicts:
     quiet, folder = pool.root / f"{job}-quiet", pool.root / "harmed"
     status, printed = export(pool, job, quiet)
     due = contents(quiet)
     assert status == 0 and "model.safetensors.index.json" in due, printed
-    narrow_servers(pool, 20)
+    pool.narrow_links(20, pool.servers)  # An export then lasts long enough to be harmed.
     faults = [leader_dies, all_servers_restart, leader_pauses, spot_hosts_vanish_with_the_leader]
     for fault in (faults * rounds)[:rounds]:
         with ThreadPoolExecutor() as workers:
@@ -82,65 +72,53 @@ def exports(pool: SpotPool, job: str, rounds: int) -> Verdicts:
         yield status == 0 and contents(folder) == due, f"{what}: {len(due)} files are a quiet export's"
         shutil.rmtree(folder, ignore_errors=True)
         assert pool.await_hosts() and within(PATIENCE, lambda: pool.has_copies(job)), "copies are missing"
-    narrow_servers(pool, pool.mbit)
+    pool.narrow_links(pool.mbit, pool.servers)
 
 
 def run(pool: SpotPool, rounds: int) -> Verdicts:
     base, adapter = pool.root / "data/base", pool.root / "data/adapter"
-    try:
-        pool.begin_recording()
-        pool.must("submit", pool.job_file, "--id=base", *(f"--set={it}" for it in BASE))
-        yield from exports(pool, "base", rounds)
-        shutil.copytree(pool.root / "base-quiet", base)
-        common = pool.job_file.read_text().replace(BUILT_IN, f'model.seq_len = 20\ninit.path = "{base}"\n')
-        pool.job_file.write_text(
-            common + 'lora = { rank = 2, modules_to_save = ["embed_tokens", "lm_head"] }'
-        )
-        pool.must("submit", pool.job_file, "--id=first", "--set=steps=3")
-        pool.must("export", "first", adapter, "--adapter")
-        pool.job_file.write_text(common + f'init.adapter = "{adapter}"\nsave.snapshot_every = 4')
-        pool.must("submit", pool.job_file, "--id=second", "--no-wait")
-        pool.jobs.add("second")
-        vanish(pool, leader(pool))
-        pool.start()
-        assert within(PATIENCE, lambda: pool.step("second") > 5), f"it hangs: {pool.command('queue')}"
-        pool.must("pause", "second")
-        pool.must("archive", "second")
-        yield from exports(pool, "second", 1)
-        pool.jobs.remove("second")
-        pool.must("cancel", "second")
-        pool.must("delete", "second")
-        for folder in base, adapter:
-            folder.rename(f"{folder}-away")
-        with ThreadPoolExecutor() as workers:
-            task = workers.submit(pool.must, "restore", "second", "--id=back")
-            time.sleep(draw.uniform(0.05, 0.4))
-            spot_hosts_vanish_with_the_leader(pool)
-            task.result()
-        pool.jobs.add("back")
-        export(pool, "back", pool.root / "back")
-        is_same = contents(pool.root / "back") == contents(pool.root / "second-quiet")
-        yield is_same, "the restored job exports its original's files, without the folders that it began from"
-        pool.must("resume", "back")
-        step = pool.step("second")
-        yield within(PATIENCE, lambda: pool.step("back") > step + 5), "it goes on without them"
-        pool.must("pause", "back")
-        yield pool.command("verify", "back")[0] == 0, "verify passes"
-        for folder in base, adapter:
-            Path(f"{folder}-away").rename(folder)
-        yield from pool.judge()
-    except AssertionError:
-        yield False, traceback.format_exc(limit=-2)
-    finally:
-        pool.end_recording()
-
-
-def main() -> bool:
-    parser = new_parser(__doc__)
-    parser.add_argument("--rounds", type=int, default=4)
-    options = begin(parser, draw)
-    return report(run(SpotPool(options.program.resolve(), options.folder, BUILT_IN, 3), options.rounds))
+    pool.must("submit", pool.job_file, "--id=base", *(f"--set={it}" for it in BASE))
+    yield from exports(pool, "base", rounds)
+    shutil.copytree(pool.root / "base-quiet", base)
+    common = pool.job_file.read_text().replace(BUILT_IN, f'model.seq_len = 20\ninit.path = "{base}"\n')
+    pool.job_file.write_text(common + 'lora = { rank = 2, modules_to_save = ["embed_tokens", "lm_head"] }')
+    pool.must("submit", pool.job_file, "--id=first", "--set=steps=3")
+    pool.must("export", "first", adapter, "--adapter")
+    pool.job_file.write_text(common + f'init.adapter = "{adapter}"\nsave.snapshot_every = 4')
+    pool.submit("second")
+    vanish(pool, leader(pool))
+    pool.start()
+    assert within(PATIENCE, lambda: pool.step("second") > 5), f"it hangs: {pool.command('queue')}"
+    pool.must("pause", "second")
+    pool.must("archive", "second")
+    yield from exports(pool, "second", 1)
+    pool.jobs.remove("second")
+    pool.must("cancel", "second")
+    pool.must("delete", "second")
+    for folder in base, adapter:
+        folder.rename(f"{folder}-away")
+    with ThreadPoolExecutor() as workers:
+        task = workers.submit(pool.must, "restore", "second", "--id=back")
+        time.sleep(draw.uniform(0.05, 0.4))
+        spot_hosts_vanish_with_the_leader(pool)
+        task.result()
+    pool.jobs.add("back")
+    export(pool, "back", pool.root / "back")
+    is_same = contents(pool.root / "back") == contents(pool.root / "second-quiet")
+    yield is_same, "the restored job exports its original's files, without the folders that it began from"
+    pool.must("resume", "back")
+    step = pool.step("second")
+    yield within(PATIENCE, lambda: pool.step("back") > step + 5), "it goes on without them"
+    pool.must("pause", "back")
+    yield pool.command("verify", "back")[0] == 0, "verify passes"
+    for folder in base, adapter:
+        Path(f"{folder}-away").rename(folder)
+    yield from pool.judge()
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    parser = pool_parser(__doc__)
+    parser.add_argument("--rounds", type=int, default=4)
+    options = parser.parse_args()
+    pool = SpotPool(options, 3)
+    sys.exit(pool.play(run(pool, options.rounds)))

@@ -4,16 +4,15 @@ The pool has six hosts, of which the job wants five, and three servers. Nothing 
 only the program, so it can judge an older version too.
 """
 
-import argparse
 import itertools
 import json
 import sys
 import time
-from pathlib import Path
 
 import ailments
 import testbed
 from client import Client
+from common import report
 from nemesis import Node
 from prepare import prepare
 
@@ -85,13 +84,5 @@ def run(folder, program, ailment):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path, help="a new folder")
-    parser.add_argument("ailment", choices=AILMENTS)
-    parser.add_argument("--program", default="target/release/trimtab")
-    options = parser.parse_args()
-    testbed.isolate()
-    verdicts = list(run(options.folder.resolve() / "run", options.program, options.ailment))
-    for held, what in verdicts:
-        print(f"{options.ailment:15} {'held' if held else 'BROKEN':7} {what}")
-    sys.exit(not all(held for held, _ in verdicts))
+    options = testbed.begin(__doc__, ailment={"choices": AILMENTS})
+    sys.exit(report(run(options.folder / "run", options.program, options.ailment), options.ailment))

@@ -8,8 +8,6 @@ and every job must get its copies back and pass `verify`. It exits with 1 if a p
 """
 
 import json
-import random
-import re
 import signal
 import socket
 import sys
@@ -21,14 +19,13 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from pool import Node, begin, new_parser, now, sh
-from spot_pool import BUILT_IN, KEEP_EVERY, PYTORCH, SpotPool, Verdicts, report, within
+from pool import Node, now
+from spot_pool import BUILT_IN, KEEP_EVERY, PATIENCE, SpotPool, Verdicts, draw, matching, pool_parser, within
 
 JOBS = {"two": ["save.snapshot_every=4"], "three": ["save.copies=3", "save.every=3"]}
-RECOVERY, REPAIR, NOTICE, PATIENCE = 30, 20, 25, 100
+RECOVERY, REPAIR, NOTICE = 30, 20, 25
 Episode = Callable[[SpotPool], None]
 EPISODES: list[Episode] = []
-draw = random.Random()
 
 
 def episode(function: Episode) -> Episode:
@@ -50,11 +47,6 @@ def vanish(pool: SpotPool, *others: Node) -> None:
     for host in pool.spot:
         host.lose_disk(False)
         pool.ids[host] = f"{host.name}-{len(pool.lines)}"
-
-
-def narrow_links(pool: SpotPool, mbit: int) -> None:
-    for host in pool.hosts:
-        sh(f"tc qdisc replace dev p{host.name} root tbf rate {mbit}mbit burst 128kb latency 50ms")
 
 
 def is_down(pool: SpotPool, host: Node) -> bool:
@@ -384,7 +376,7 @@ def status_counts_no_copy_that_is_missing(pool: SpotPool) -> None:
         await_repair(pool)
         on_spot = {name for host in pool.spot for name in shards(host)}
         host = max(pool.stable, key=lambda it: len(shards(it) & on_spot))
-        narrow_links(pool, 8)
+        pool.narrow_links(8)
         host.kill()
         assert within(REPAIR, partial(is_down, pool, host)), "the loss is not noticed"
         if becomes_spot:
@@ -396,7 +388,7 @@ def status_counts_no_copy_that_is_missing(pool: SpotPool) -> None:
             "copies are missing"
         )
         vanish(pool, *pool.stable)
-        narrow_links(pool, pool.mbit)
+        pool.narrow_links(pool.mbit)
         pool.start()
     pool.must("resume", "two")
 
@@ -442,9 +434,7 @@ NEED_THREE_STABLE = (
 
 
 def submit(pool: SpotPool, job: str, *keys: str) -> None:
-    settings = [f"--set={key}" for key in keys if pool.model == BUILT_IN or "snapshot" not in key]
-    pool.must("submit", pool.job_file, f"--id={job}", "--no-wait", *settings)
-    pool.jobs.add(job)
+    pool.submit(job, *(key for key in keys if pool.model == BUILT_IN or "snapshot" not in key))
 
 
 def goes_on(pool: SpotPool, seconds: float, jobs: Iterable[str] = JOBS) -> bool:
@@ -455,7 +445,7 @@ def goes_on(pool: SpotPool, seconds: float, jobs: Iterable[str] = JOBS) -> bool:
 
 def await_soundness(pool: SpotPool, job: str) -> None:
     assert within(PATIENCE, lambda: pool.has_copies(job)), f"{job} lacks copies: {pool.must('status', job)}"
-    if not within(REPAIR, lambda: pool.command("verify", job)[0] == 0):
+    if not pool.verifies(job, REPAIR):
         pool.must("verify", job)
     state = json.loads(pool.must("status", job).splitlines()[0])["state"]
     assert job in JOBS or state == "paused", f"{job} was paused, and is {state}"
@@ -490,7 +480,6 @@ def last_checks(pool: SpotPool) -> Verdicts:
 def run(pool: SpotPool, episodes: list[Episode]) -> Verdicts:
     name = "start"
     try:
-        pool.begin_recording()
         for job, keys in JOBS.items():
             submit(pool, job, f"save.keep_every={KEEP_EVERY}", *keys)
         assert goes_on(pool, 2 * PATIENCE), f"a job does not begin: {pool.command('queue')}"
@@ -503,31 +492,22 @@ def run(pool: SpotPool, episodes: list[Episode]) -> Verdicts:
     except AssertionError:
         yield False, f"{name}: {traceback.format_exc(limit=-2)}"
         yield from pool.judge()
-    finally:
-        pool.end_recording()
 
 
-def main() -> bool:
-    parser = new_parser(__doc__)
-    parser.add_argument("--only", default="", help="a pattern for the episodes' names")
+def main(episodes: list[Episode], description: str | None) -> bool:
+    parser = pool_parser(description)
     parser.add_argument("--part", default="1/1", help="K/N plays every Nth episode, from the Kth on")
-    parser.add_argument("--pytorch", action="store_true", help="the jobs bring their own model")
     parser.add_argument("--stable", type=int, default=3, help="the number of stable hosts, from 2 on")
-    parser.add_argument("--mbit", type=int, help="narrows each host's link, so that repairs take a while")
-    parser.add_argument("--set", action="append", default=[], help="a further line of the job file")
-    options = begin(parser, draw)
-    episodes = [it for it in EPISODES if re.search(options.only, it.__name__)]
-    episodes = [it for it in episodes if options.stable >= 3 or it not in NEED_THREE_STABLE]
+    options = parser.parse_args()
+    pool = SpotPool(options, options.stable)
+    pool.narrow_links(pool.mbit)
+    episodes = [
+        it for it in matching(options.only, episodes) if options.stable >= 3 or it not in NEED_THREE_STABLE
+    ]
     draw.shuffle(episodes)
     part, parts = map(int, options.part.split("/"))
-    pool = SpotPool(
-        options.program.resolve(), options.folder, PYTORCH if options.pytorch else BUILT_IN, options.stable
-    )
-    pool.job_file.write_text("\n".join([*options.set, pool.job_file.read_text()]))
-    pool.mbit = options.mbit or pool.mbit
-    narrow_links(pool, pool.mbit)
-    return report(run(pool, episodes[part - 1 :: parts]))
+    return pool.play(run(pool, episodes[part - 1 :: parts]))
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(main(EPISODES, __doc__))

@@ -4,10 +4,12 @@ Everything runs inside namespaces of its own, so no packet, mount or process out
 10.9.0.1, and no cut separates them from a server.
 """
 
+import argparse
 import os
 import subprocess
 import sys
 from collections import Counter
+from pathlib import Path
 
 from machine import Machine
 
@@ -37,6 +39,18 @@ def isolate():
         )
     shell("""set -e; mount -t tmpfs run /run; ip link set lo up
         ip link add switch type bridge; ip addr add 10.9.0.1/24 dev switch; ip link set switch up""")
+
+
+def begin(description, **arguments):
+    """Reads the command line, which may have further `arguments`, and enters the namespaces."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("folder", type=lambda path: Path(path).resolve(), help="a new folder")
+    parser.add_argument("--program", default="target/release/trimtab")
+    for name, keys in arguments.items():
+        parser.add_argument(f"--{name}" if "default" in keys else name, **keys)
+    options = parser.parse_args()
+    isolate()
+    return options
 
 
 def addresses(first, count):

@@ -20,8 +20,12 @@ import urllib.request
 from contextlib import suppress
 from pathlib import Path
 
+from common import report
 from orders import SHAPES, job_file
 from pool import make_data
+
+# Requests are written by hand here, and go to loopback without TLS.
+os.environ["TRIMTAB_ALLOW_PLAIN_HTTP"] = "1"
 
 
 class Pool:
@@ -164,7 +168,7 @@ def run(earlier, later, folder):
         tokens, views = fill(pool)
     for name in "cluster", "archive":
         shutil.move(folder / name, folder / f"{name}.earlier")
-    is_kept = True
+    is_broken = False
     ways = {"with the store": [], "killed": [], "without it": ["cluster/servers"], "archive": ["cluster"]}
     for way, removed in ways.items():
         for name in "cluster", "archive":
@@ -175,10 +179,8 @@ def run(earlier, later, folder):
         if way == "killed":
             kill_starts(later, folder)
         with Pool(later, folder) as pool:
-            for held, what in check(pool, tokens, views, way == "archive"):
-                print(f"{way:15} {'held' if held else 'BROKEN':7} {what}", flush=True)
-                is_kept &= bool(held)
-    return is_kept
+            is_broken |= report(check(pool, tokens, views, way == "archive"), way)
+    return is_broken
 
 
 if __name__ == "__main__":
@@ -186,4 +188,4 @@ if __name__ == "__main__":
     for name in "earlier", "program", "folder":
         parser.add_argument(name, type=lambda path: Path(path).resolve())
     options = parser.parse_args()
-    sys.exit(not run(options.earlier, options.program, options.folder))
+    sys.exit(run(options.earlier, options.program, options.folder))

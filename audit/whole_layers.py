@@ -12,17 +12,15 @@ import signal
 import sys
 import threading
 import time
-import traceback
 from contextlib import ExitStack
-from functools import partial
-from pathlib import Path
 
-from midstep import FAULTS, JOB, Fault, MixedPool, draw, fault, last_checks, objects, play, saves
-from pool import Node, begin, new_parser, now
-from spot import PATIENCE, RECOVERY, give_notice
-from spot_pool import BUILT_IN, SpotPool, Verdicts, report, within
+from midstep import FAULTS, JOB, Fault, fault, last_checks, objects, play, saves
+from pool import Node, now
+from rolling_upgrade import upgrade
+from spot import RECOVERY
+from spot_pool import PATIENCE, SpotPool, Verdicts, draw, matching, pool_parser, within
 
-WHOLE = "--set=parallelism.whole_layers=true"
+WHOLE = "parallelism.whole_layers=true"
 COMMON: dict[str, list[object]] = {
     "name": [JOB],
     "steps": [30_000],
@@ -81,25 +79,6 @@ KINDS: dict[str, dict[str, list[object]]] = {
 }
 
 
-class LayersPool(MixedPool):
-    """Its commands, and the clean run, are those of `program`. An upgraded node runs `later`."""
-
-    def __init__(self, earlier: Path, later: Path, folder: Path) -> None:
-        super().__init__(earlier, folder, BUILT_IN, 4)
-        self.earlier, self.later, self.upgraded = str(earlier), str(later), set[Node]()
-        self.slow: list[Node] = []
-
-    def argv(self, node: Node) -> list[str]:
-        program = self.later if node in self.upgraded else self.earlier
-        words = [program if word == self.program else word for word in super().argv(node)]
-        return ["nice", "-n", "5"] * (node in self.slow) + words
-
-
-def submit(pool: SpotPool, *settings: str) -> None:
-    pool.must("submit", pool.job_file, f"--id={JOB}", "--no-wait", *settings)
-    pool.jobs.add(JOB)
-
-
 @fault
 def host_crawls(pool: SpotPool, host: Node, undo: ExitStack) -> None:
     def stutter() -> None:
@@ -129,12 +108,7 @@ def owner_pauses_and_resumes(pool: SpotPool, host: Node, undo: ExitStack) -> Non
 @fault
 def owner_changes_the_layout(pool: SpotPool, host: Node, undo: ExitStack) -> None:
     in_flight = draw.choice([1, 3, 8, 24])
-    submit(
-        pool,
-        WHOLE,
-        f"--set=hosts={draw.randint(4, 9)}",
-        f"--set=parallelism.microbatches_in_flight={in_flight}",
-    )
+    pool.submit(JOB, WHOLE, f"hosts={draw.randint(4, 9)}", f"parallelism.microbatches_in_flight={in_flight}")
 
 
 @fault
@@ -146,22 +120,10 @@ def owner_forks(pool: SpotPool, host: Node, undo: ExitStack) -> None:
     undo.callback(pool.must, "pause", job)
 
 
-def upgrade(pool: LayersPool) -> Verdicts:
-    for node in pool.servers + draw.sample(pool.hosts, len(pool.hosts)):
-        if node in pool.hosts:
-            give_notice(pool, node)
-        node.kill()
-        pool.upgraded.add(node)
-        node.start()
-        assert pool.await_hosts(), f"{node.name} does not come back"
-        seconds = saves(pool, 2)
-        yield seconds < RECOVERY, f"{node.name} is upgraded: {seconds:.1f} s without a save"
-    pool.program = pool.later
-    submit(pool, WHOLE)
-
-
-def verifies(pool: SpotPool, job: str) -> bool:
-    return pool.command("verify", job)[0] == 0
+def check_other_jobs(pool: SpotPool) -> Verdicts:
+    for job in pool.jobs - {JOB}:
+        assert within(PATIENCE, lambda: pool.step(JOB) >= max(map(pool.step, pool.jobs))), "it hangs"
+        yield pool.verifies(job, RECOVERY), f"{job} is whole"
 
 
 def save_lag(pool: SpotPool, steps: int) -> float:
@@ -177,65 +139,46 @@ def save_lag(pool: SpotPool, steps: int) -> float:
     return longest
 
 
-def run(pool: LayersPool, faults: list[Fault], seconds: float, steps: int) -> Verdicts:
-    try:
-        pool.begin_recording()
-        submit(pool, *[WHOLE] * (pool.earlier == pool.later))
-        assert within(PATIENCE, lambda: pool.step(JOB)), f"it does not begin: {pool.command('queue')}"
-        end = now() + seconds
-        if pool.earlier != pool.later:
-            yield from upgrade(pool)
-        plan = pool.must("submit", pool.job_file, "--dry-run", WHOLE)
-        (pool.logs / "plan.json").write_text(plan)
-        yield objects(plan)[0]["plan"]["whole_layers"], "the job's plan has whole layers"
-        job_file = pool.ask("GET", f"jobs/{JOB}/report")[1]["job_file"]
-        print("The job has", *re.findall(r"^rules = \d+", job_file, re.MULTILINE) or ["no rules"])
-        step_seconds = saves(pool, 2)
-        print(f"A save takes {step_seconds:.1f} s.")
-        lag = save_lag(pool, 4)
-        yield lag < RECOVERY, f"without faults, finished steps were saved within {lag:.1f} s"
-        for host in pool.hosts:
-            host.back_up()
+def run(pool: SpotPool, faults: list[Fault], seconds: float, steps: int) -> Verdicts:
+    pool.submit(JOB, *[WHOLE] * (pool.earlier == pool.later))
+    pool.await_first_step(JOB)
+    end = now() + seconds
+    if pool.earlier != pool.later:
+        for node in pool.servers + draw.sample(pool.hosts, len(pool.hosts)):
+            yield upgrade(pool, node)
+        pool.program = pool.later
+        pool.submit(JOB, WHOLE)
+    plan = pool.must("submit", pool.job_file, "--dry-run", f"--set={WHOLE}")
+    (pool.logs / "plan.json").write_text(plan)
+    yield objects(plan)[0]["plan"]["whole_layers"], "the job's plan has whole layers"
+    job_file = pool.ask("GET", f"jobs/{JOB}/report")[1]["job_file"]
+    print("The job has", *re.findall(r"^rules = \d+", job_file, re.MULTILINE) or ["no rules"])
+    step_seconds = saves(pool, 2)
+    print(f"A save takes {step_seconds:.1f} s.")
+    lag = save_lag(pool, 4)
+    yield lag < RECOVERY, f"without faults, finished steps were saved within {lag:.1f} s"
+    for host in pool.hosts:
+        host.back_up()
+    yield play(pool, faults, step_seconds)
+    while now() < end:
         yield play(pool, faults, step_seconds)
-        while now() < end:
-            yield play(pool, faults, step_seconds)
-        while pool.step(JOB) < steps:
-            saves(pool, 1)
-        for job in pool.jobs - {JOB}:
-            assert within(PATIENCE, lambda: pool.step(JOB) >= max(map(pool.step, pool.jobs))), "it hangs"
-            yield within(RECOVERY, partial(verifies, pool, job)), f"{job} is whole"
-        pool.program = pool.earlier
-        yield from last_checks(pool)
-    except AssertionError:
-        yield False, traceback.format_exc(limit=-2)
-    finally:
-        pool.end_recording()
-
-
-def main() -> bool:
-    parser = new_parser(__doc__)
-    parser.add_argument(
-        "--kind", choices=KINDS, default="tiny", help="a wide job gets the cheaper arithmetic"
-    )
-    parser.add_argument("--seconds", type=int, default=120, help="after which no round begins")
-    parser.add_argument("--steps", type=int, default=0, help="the fewest; the load is judged from 100 on")
-    parser.add_argument("--only", default="", help="a pattern for the faults' names")
-    parser.add_argument("--set", action="append", default=[], help="a key of the job, in place of its draw")
-    parser.add_argument("--earlier", type=Path, help="the build that begins the job")
-    parser.add_argument(
-        "--slow", type=int, default=0, help="so many hosts get a third of a crowded core's share"
-    )
-    options = begin(parser, draw)
-    pool = LayersPool(
-        (options.earlier or options.program).resolve(), options.program.resolve(), options.folder
-    )
-    keys = {key: draw.choice(values) for key, values in (COMMON | KINDS[options.kind]).items()}
-    pool.write_job(keys | {"seed": options.seed}, options.set)
-    if options.slow:
-        pool.slow = draw.sample(pool.hosts, options.slow)
-    faults = [it for it in FAULTS if re.search(options.only, it.__name__)]
-    return report(run(pool, faults, options.seconds, options.steps))
+    while pool.step(JOB) < steps:
+        saves(pool, 1)
+    yield from check_other_jobs(pool)
+    pool.program = pool.earlier
+    yield from last_checks(pool)
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    parser = pool_parser(__doc__)
+    parser.add_argument("--kind", choices=KINDS, default="tiny", help="wide has the cheaper arithmetic")
+    parser.add_argument("--seconds", type=int, default=120, help="after which no round begins")
+    parser.add_argument("--steps", type=int, default=0, help="the fewest; the load is judged from 100 on")
+    parser.add_argument("--slow", type=int, default=0, help="so many hosts get a third of a crowded core")
+    options = parser.parse_args()
+    pool = SpotPool(options, 4, mixed=True)
+    keys = {key: draw.choice(values) for key, values in (COMMON | KINDS[options.kind]).items()}
+    pool.write_job(keys | {"seed": options.seed})
+    for host in draw.sample(pool.hosts, options.slow):
+        pool.wrappers[host] = ["nice", "-n", "5"]
+    sys.exit(pool.play(run(pool, matching(options.only, FAULTS), options.seconds, options.steps)))

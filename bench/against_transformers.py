@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Times a step of each built-in family against stock transformers, in turns, on the cores that this process may use.
 
-    bench/against_transformers.py PROGRAM DATA [--families NAME...] [--rounds N] [--tokens N] [--f32]
+    bench/against_transformers.py PROGRAM DATA [--families NAME...] [--rounds N] [--tokens N] [--f32] [--cpu-time]
 
 Both train the same folder of random weights with AdamW. trimtab saves every step. transformers saves nothing, and has
 bfloat16 weights and a fused optimizer, which is its best case on a processor with instructions for bfloat16.
@@ -12,6 +12,9 @@ import json
 import os
 import subprocess
 import time
+from collections.abc import Callable
+from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -46,30 +49,51 @@ FAMILIES: dict[str, dict[str, Any]] = {
     "qwen3_5_moe_text": FINE
     | {"num_experts": 16, "shared_expert_intermediate_size": 384, "num_hidden_layers": 4}
     | {"linear_num_key_heads": 6, "linear_num_value_heads": 12},
+    "qwen3_next": FINE
+    | {"num_experts": 16, "shared_expert_intermediate_size": 384, "num_hidden_layers": 4}
+    | {"linear_num_key_heads": 6, "linear_num_value_heads": 12},
     "gemma4_text": FINE
     | {"num_experts": 16, "top_k_experts": 4, "enable_moe_block": True, "hidden_size_per_layer_input": 0}
     | {"intermediate_size": 768, "attention_k_eq_v": True, "final_logit_softcapping": 30.0},
 }
 
 
+def cpu_seconds_of(cluster: Path) -> float:
+    """Of its processes, and of their children, in which jobs run."""
+    pids, ticks = [it["pid"] for it in json.loads((cluster / "cluster.json").read_text())["processes"]], 0
+    for file in Path("/proc").glob("[0-9]*/stat"):
+        with suppress(OSError):
+            fields = file.read_text().rpartition(")")[2].split()
+            if int(file.parent.name) in pids or int(fields[1]) in pids:
+                ticks += int(fields[11]) + int(fields[12])
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 def seconds_of_trimtab(folder: Path, threads: int, options: argparse.Namespace) -> float:
     keys = f"steps = {STEPS}\ntokens_per_step = {options.tokens}\nmodel.seq_len = {SEQ_LEN}\neval.tokens = 6144\n"
     (folder / "job.toml").write_text(f"{keys}init.path = 'model'\ndata.path = '{options.data.resolve()}'\n")
     flags = ["--hosts=1", f"--threads={threads}", f"--dir={folder}/run", "--json"]
-    lines = subprocess.check_output([options.program, "run", folder / "job.toml", *flags]).splitlines()
+    command = [options.program, "run", folder / "job.toml", *flags]
+    if options.cpu_time:
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as run:
+            # The last step also evaluates, and the cluster stops after it.
+            spent = [cpu_seconds_of(folder / "run") for _ in islice(run.stdout or [], STEPS - 1)]
+            run.communicate()
+        return (spent[-1] - spent[0]) / (STEPS - 2)
+    lines = subprocess.check_output(command).splitlines()
     return median(float(sum(json.loads(line)["seconds"].values())) for line in lines[1:-1])
 
 
-def seconds_of_transformers(model: torch.nn.Module, tokens: int) -> float:
+def seconds_of_transformers(model: torch.nn.Module, tokens: int, clock: Callable[[], float]) -> float:
     optimizer, seconds = torch.optim.AdamW(model.parameters(), lr=1e-5, fused=True), []
     for _ in range(STEPS - 1):
-        start = time.perf_counter()
+        start = clock()
         for sequence in torch.randint(VOCAB, (tokens // SEQ_LEN, 1, SEQ_LEN)):
             model(sequence, labels=sequence, use_cache=False).loss.backward()
         torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0)
         optimizer.step()
         optimizer.zero_grad(set_to_none=False)
-        seconds.append(time.perf_counter() - start)
+        seconds.append(clock() - start)
     return median(seconds[1:])
 
 
@@ -83,6 +107,9 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--tokens", type=int, default=8192, help="of a step")
     parser.add_argument("--f32", action="store_true", help="for transformers")
+    parser.add_argument(
+        "--cpu-time", action="store_true", help="in place of the wall clock, for one core that others use too"
+    )
     options, threads = parser.parse_args(), len(os.sched_getaffinity(0))
     torch.set_num_threads(threads)
     for family in options.families:
@@ -96,7 +123,9 @@ def main() -> None:
             with workspace.scratch() as folder:
                 model.save_pretrained(Path(folder, "model"))
                 ours = seconds_of_trimtab(Path(folder), threads, options)
-            theirs = seconds_of_transformers(model, options.tokens)
+            theirs = seconds_of_transformers(
+                model, options.tokens, time.process_time if options.cpu_time else time.perf_counter
+            )
             print(f"{family}: {ours:.2f} s against {theirs:.2f} s, {theirs / ours:.2f}x", flush=True)
 
 

@@ -50,8 +50,7 @@ def print_trimtab(runs):
 def report(records):
     settings = defaultdict(lambda: defaultdict(list))
     for record in records:
-        if "steps" in record:  # The records of time_to_loss.py need no summary.
-            settings[json.dumps({key: record[key] for key in SETTING if record.get(key)})][record["contender"]].append(record)
+        settings[json.dumps({key: record[key] for key in SETTING if record.get(key)})][record["contender"]].append(record)
     for setting, results in settings.items():
         print(f"\n{setting}")
         print_comparison(results, "side_by_side" in setting)

@@ -7,6 +7,7 @@ trimtab=${TRIMTAB_BIN:-$repository/target/release/trimtab}
 work=$(mktemp -d)
 trap '"$trimtab" cluster down --dir "$work/pool"; rm -rf "$work"' EXIT
 cd "$work"
+export TRIMTAB_ALLOW_PLAIN_HTTP=1
 
 "$trimtab" data prepare data/reference --source code="$repository/crates" --vocab 256
 "$trimtab" cluster up --dir pool --hosts 3 --threads 1 --data-root data --archive archive

@@ -8,6 +8,9 @@ import subprocess
 from known_issues.support import PROGRAM, need, until
 from known_issues.training import call
 
+# Requests are written by hand here, and go to loopback without TLS.
+os.environ["TRIMTAB_ALLOW_PLAIN_HTTP"] = "1"
+
 API_PORT, NODES, ADMIN = 7400, "127.0.0.1:7401", "ab" * 32
 
 

@@ -12,14 +12,18 @@ import time
 import urllib.error
 import urllib.request
 from contextlib import suppress
+from pathlib import Path
 
 from client import steps_in_metrics
 from common import JOB_FILES
 from machine import descendants
 
+# Requests are written by hand here, and go to loopback without TLS.
+os.environ["TRIMTAB_ALLOW_PLAIN_HTTP"] = "1"
+
 
 class Cluster:
-    def __init__(self, pool, folder, store, hosts):
+    def __init__(self, pool: Path, folder: Path, store: str, hosts: int) -> None:
         self.pool, self.folder, self.dir = pool, folder, folder / "cluster"
         flags = [
             "--threads=1",

@@ -3,7 +3,6 @@ all hosts computed wrongly, who may fork what, the thresholds of the warnings, a
 """
 
 import itertools
-import logging
 import os
 import random
 import re
@@ -12,11 +11,12 @@ import signal
 import sqlite3
 import subprocess
 import sys
-import threading
 import time
 import urllib.request
 from contextlib import closing, contextmanager, suppress
 from unittest import mock
+
+from bucket import Bucket
 
 from . import limits
 from .cluster import HOSTS, brief, one_host, paused_at
@@ -33,58 +33,11 @@ TINY = (
 )
 
 
-class Bucket:
-    """An S3 server that fails a `share` of all requests, half of them after they have taken effect."""
-
-    def __init__(self):
-        import boto3
-        from moto.server import DomainDispatcherApplication, create_backend_app
-        from werkzeug.serving import make_server
-
-        logging.getLogger("werkzeug").setLevel(logging.ERROR)
-        self.moto, self.random = DomainDispatcherApplication(create_backend_app), random.Random(1)
-        self.share, self.failures = 0, 0
-        self.server = make_server("127.0.0.1", 0, self.answer, threaded=True)
-        threading.Thread(target=self.server.serve_forever, daemon=True).start()
-        self.url = f"http://127.0.0.1:{self.server.server_port}"
-        keys = {"aws_access_key_id": "auditor", "aws_secret_access_key": "test"}
-        self.client = boto3.client("s3", endpoint_url=self.url, region_name="us-east-1", **keys)
-        self.client.create_bucket(Bucket="lab")
-
-    def answer(self, request, respond):
-        if (
-            "Credential=auditor/" in request.get("HTTP_AUTHORIZATION", "")
-            or self.random.random() >= self.share
-        ):
-            return self.moto(request, respond)
-        self.failures += 1
-        if self.random.random() < 0.5:
-            list(self.moto(request, lambda *_: None))
-        respond("503 Slow Down", [("Content-Length", "0")])
-        return []
-
-    def objects(self, prefix):
-        pages = self.client.get_paginator("list_objects_v2").paginate(Bucket="lab", Prefix=prefix)
-        keys = [it["Key"] for page in pages for it in page.get("Contents", [])]
-        return {key: self.client.get_object(Bucket="lab", Key=key)["Body"].read() for key in keys}
-
-    def put(self, objects):
-        for key, content in objects.items():
-            self.client.put_object(Bucket="lab", Key=key, Body=content)
-
-
 @contextmanager
 def on_s3(cluster):
     """Starts the cluster again with a bucket. It changes the environment, so no other scenario may run beside it."""
     bucket = Bucket()
-    variables = {
-        "AWS_ENDPOINT_URL": bucket.url,
-        "AWS_ALLOW_HTTP": "true",
-        "AWS_REGION": "us-east-1",
-        "AWS_ACCESS_KEY_ID": "pool",
-        "AWS_SECRET_ACCESS_KEY": "test",
-        "TRIMTAB_DATA_CACHE": str(cluster.folder / "cache"),
-    }
+    variables = bucket.variables | {"TRIMTAB_DATA_CACHE": str(cluster.folder / "cache")}
     with mock.patch.dict(os.environ, variables):
         cluster("cluster", "down")
         cluster.flags = [it for it in cluster.flags if not it.startswith("--archive")]

@@ -10,6 +10,9 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
+# Requests are written by hand here, and go to loopback without TLS.
+os.environ["TRIMTAB_ALLOW_PLAIN_HTTP"] = "1"
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 TRIMTAB = os.environ.get("TRIMTAB_BIN", str(REPOSITORY / "target/release/trimtab"))
 

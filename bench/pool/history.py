@@ -21,6 +21,9 @@ import time
 import urllib.request
 from pathlib import Path
 
+# Requests are written by hand here, and go to loopback without TLS.
+os.environ["TRIMTAB_ALLOW_PLAIN_HTTP"] = "1"
+
 ROOT = Path(__file__).resolve().parents[2]
 JOB = """
 name = "long"

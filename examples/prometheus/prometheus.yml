@@ -5,9 +5,12 @@ rule_files:
   - alerts.yml
 scrape_configs:
   - job_name: trimtab
-    # With `scheme: https` and `tls_config: {ca_file: ...}` for a server beyond loopback.
+    scheme: https
+    tls_config:
+      # The pool's authority. Without a certificate of your own, it is api-ca.pem in the server's folder.
+      ca_file: /etc/prometheus/trimtab-ca.pem
     static_configs:
-      - targets: ["127.0.0.1:7400"]
+      - targets: ["localhost:7400"]
     authorization:
       # An admin's token sees every job; any other sees its owner's.
       credentials_file: /etc/prometheus/trimtab-token

@@ -11,6 +11,9 @@ import torch
 
 from trimtab._program import find_program
 
+# Many tests write their requests by hand. The program and the package speak TLS all the same.
+os.environ["TRIMTAB_ALLOW_PLAIN_HTTP"] = "1"
+
 # Without a GPU, Triton's interpreter runs the kernels. Triton reads this when it is first imported.
 if not torch.cuda.is_available():
     os.environ["TRITON_INTERPRET"] = "1"
@@ -100,4 +103,5 @@ def the_compiler_forgets_each_tests_model():
 def shell_env():
     """An environment in which `trimtab` and `python` are the ones under test."""
     folders = [Path(find_program()).absolute().parent, Path(sys.executable).parent]
-    return {**os.environ, "PATH": os.pathsep.join([*map(str, folders), os.environ["PATH"]])}
+    path = os.pathsep.join([*map(str, folders), os.environ["PATH"]])
+    return {**os.environ, "PATH": path, "TRIMTAB_ALLOW_PLAIN_HTTP": "0"}

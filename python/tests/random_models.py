@@ -130,14 +130,22 @@ def random_config(family, seed):
     return AutoConfig.for_model(family, **keys)
 
 
-def save(family, seed, folder):
-    """Writes the model with no norm at one and no bias at zero."""
+def save(family, seed, folder, is_sharp=False):
+    """Writes the model with no norm at one and no bias at zero.
+
+    A sharp one has heads that forget at once or that attend to few tokens, and the usual epsilon. It magnifies rounding in every step.
+    """
     torch.manual_seed(seed)
-    model = AutoModelForCausalLM.from_config(random_config(family, seed))
+    config = random_config(family, seed)
+    if is_sharp:
+        config.get_text_config().rms_norm_eps = 1e-6
+    model = AutoModelForCausalLM.from_config(config)
     for key, tensor in model.state_dict().items():
         # Factors begin at one, but for the norms that add one to their weights.
         is_factor = bool((tensor == 1).all()) and not key.endswith("dt_bias")
         tensor.normal_(mean=float(is_factor), std=0.02 if "e_score" in key else 0.15)
+        if is_sharp:
+            continue
         # States then last for many tokens, and Gemma's scores, which have no other factor, get the usual size.
         if key.endswith("A_log"):
             tensor -= 2

@@ -55,6 +55,29 @@ def test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts(root, 
     assert (busiest(transformers.AutoModelForCausalLM.from_pretrained(tmp_path)) < busiest(start) / 2).all()
 
 
+@pytest.mark.parametrize("engine", [{}, {"model.code": "transformers:auto"}], ids=["built-in", "PyTorch"])
+def test_a_busy_expert_whose_tokens_point_away_from_the_mean_does_not_run_away(root, pool, tmp_path, engine):  # noqa: F811
+    torch.manual_seed(0)
+    sizes = {"hidden_size": 32, "num_hidden_layers": 1, "num_attention_heads": 2, "intermediate_size": 8}
+    config = transformers.OlmoeConfig(vocab_size=256, num_experts=16, num_experts_per_tok=1, **sizes)
+    start, router = transformers.OlmoeForCausalLM(config), "model.layers.0.mlp.gate.weight"
+    # The vowels, which are several shares of the tokens, point away from all others, and the first expert has them.
+    start.model.embed_tokens.weight.data[:, 0] = 0.1
+    start.model.embed_tokens.weight.data[list(b"aeiou"), 0] = -0.1
+    start.get_parameter(router).data[0, 0] = -0.5
+    start.save_pretrained(base := root / f"opposed-{len(engine)}")
+    keys = {"data.path": root / "data", "init.path": base, "steps": 20, "tokens_per_step": 2048}
+    keys |= engine | {"model.seq_len": 32, "optimizer.lr": 1e-30, "balance.controller": "steer"}
+
+    def weight_after(rules):
+        job = pool.submit(keys | rules).wait()
+        job.export(tmp_path / job.id)
+        return load_file(tmp_path / job.id / "model.safetensors")[router][0, 0].item()
+
+    assert weight_after({"rules": 0}) < -1, "a job without the rule no longer shows the fault"
+    assert -0.5 < weight_after({}) < 0
+
+
 GEMMA = {"model.code": MODELS / "stock", "model.args": tiny("Gemma4")}
 
 
@@ -163,6 +186,20 @@ def test_routers_with_a_rate_of_their_own_absorb_whatever_the_jobs_rate(root, po
     keys = job_of(root, "Olmoe", {"model.code": tmp_path, "model.args": {}})
     usual, zero = (pool.submit(keys | {"optimizer.lr": it}).wait() for it in (0.01, 0.0))
     assert zero.status().digest == usual.status().digest
+
+
+def test_zero_steps_move_no_weight_whatever_the_optimizers_own_rate(root, pool, tmp_path):  # noqa: F811
+    write_own_optimizer(code := tmp_path / "code", {})
+    start = transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=256, **FAMILIES["Olmoe"][1]))
+    start.save_pretrained(base := root / "evaluated")
+    keys = job_of(root, "Olmoe", EXACT | {"model.code": code, "model.args": {}, "init.path": base})
+    job = pool.submit(keys | {"steps": 0}).wait()
+    job.export(tmp_path / "export")
+    weights = (load_file(it / "model.safetensors") for it in (base, tmp_path / "export"))
+    torch.testing.assert_close(*weights, rtol=0, atol=0)
+    assert job.steps().heldout_loss.item() == pytest.approx(
+        heldout_loss_in_transformers(keys, base), rel=1e-5
+    )
 
 
 def test_routers_that_cannot_absorb_are_steered_only_with_consent(root, pool, tmp_path):  # noqa: F811

@@ -56,6 +56,28 @@ def test_an_untrained_export_equals_its_import(cluster, root, keys, tmp_path, fa
     assert torch.equal(ours, theirs)
 
 
+@pytest.mark.parametrize(
+    "family, more",
+    [
+        ("deepseek_v3", {"balance.controller": "steer", "optimizer.lr": 0.1}),
+        ("gpt_oss", {"lora.rank": 2}),
+    ],
+    ids=["steered", "adapters"],
+)
+def test_zero_steps_only_evaluate(cluster, root, keys, tmp_path, family, more):
+    base = random_models.save(family, 1, root / f"evaluated-{family}")
+    job = cluster.submit(keys | more | {"steps": 0, "init.path": base, "tokens_per_step": 1 << 22})
+    steps, theirs = job.wait(timeout=600).steps(), random_models.load(base)
+    assert steps.tokens.sum() < 1 << 17
+    assert steps.heldout_loss.item() == pytest.approx(
+        loss_in_transformers(theirs, keys | {"steps": 1}), rel=5e-4
+    )
+    job.export(tmp_path)
+    torch.testing.assert_close(random_models.load(tmp_path).state_dict(), theirs.state_dict(), rtol=0, atol=0)
+    with pytest.raises(trimtab.BadInput, match="only evaluated"):
+        job.fork(1, set={"steps": 5})
+
+
 @pytest.mark.parametrize("family", FAMILIES)
 def test_a_steered_job_has_the_digests_of_one_host_and_its_log_replays(cluster, root, keys, tmp_path, family):
     keys |= {"steps": 6, "init.path": random_models.save(family, 3, root / f"steered-{family}")}

@@ -40,10 +40,10 @@ def test_every_link_leads_to_a_file_and_its_heading():
 
 
 def test_every_document_that_a_file_names_exists():
-    """Records, the journal and the frozen list of promises are not rewritten when a page moves."""
+    """Records and the journal are not rewritten when a page moves."""
     found = [
         (file, name)
-        for file in tracked(":!journal", ":!bench/records", ":!audit/results", ":!audit/promises-at-*")
+        for file in tracked(":!journal", ":!bench/records")
         for name in re.findall(r"(?<![\w-])(?:docs|journal)/[\w./-]+\.md", file.read_text(errors="ignore"))
     ]
     broken = [f"{file.relative_to(ROOT)}: {name}" for file, name in found if not (ROOT / name).exists()]

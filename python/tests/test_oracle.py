@@ -213,6 +213,17 @@ class TiesBrokenAs(torch.overrides.TorchFunctionMode):
         return torch.return_types.topk((args[0].gather(1, chosen), chosen))
 
 
+class InFloat64(torch.overrides.TorchFunctionMode):
+    """transformers casts to float32 for norms, softmaxes and the delta rule, whatever the model's type."""
+
+    def __torch_function__(self, function, types, args=(), kwargs=None):
+        def widened(it):
+            return torch.float64 if it is torch.float32 else it
+
+        function = torch.Tensor.double if function is torch.Tensor.float else function
+        return function(*map(widened, args), **{key: widened(it) for key, it in (kwargs or {}).items()})
+
+
 def check_training_from(base, oracle, folder, steps):
     """Each side trains on its own from the same folder. A large epsilon keeps AdamW from magnifying their rounding."""
     more = f'eps = 1e-4\nschedule = "constant"\n[init]\npath = "{base}"'
@@ -249,6 +260,44 @@ def check_training_from(base, oracle, folder, steps):
 @pytest.mark.parametrize("family", random_models.BUILT_IN)
 def test_ten_steps_from_a_random_model_match_transformers(oracle, tmp_path, family, seed):
     check_training_from(random_models.save(family, seed, tmp_path / "base"), oracle, tmp_path, steps=10)
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TRIMTAB_RANDOM_MODELS", 2))))
+@pytest.mark.parametrize("family", ["qwen3_next", "qwen3_5_moe_text", "gemma4"])
+def test_every_gradient_of_a_sharp_model_matches_transformers_in_ten_steps(oracle, tmp_path, family, seed):
+    """Such a model strays from itself in float64 within four steps, so transformers starts each one from our weights."""
+    base = random_models.save(family, seed, tmp_path / "base", is_sharp=True)
+    more = f'eps = 1e-4\nschedule = "constant"\n[init]\npath = "{base}"'
+    pairs = train(oracle, tmp_path, dict(seq_len=45), more=more, steps=10)
+    model, moments = random_models.load(base).double(), {}
+    model.get_input_embeddings().padding_idx = None
+    for step, (before, after) in enumerate([(None, pairs[0][0]), *pairs], 1):
+        experts = len(after.record["layers"][0]["demand"])
+        with TiesBrokenAs(before.next_logits["choices"], experts) if before else contextlib.nullcontext():
+            with InFloat64():
+                logits = model(after.batch[:, :-1]).logits
+        loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), after.batch[:, 1:].flatten())
+        model.zero_grad()
+        loss.backward()
+        if before:
+            assert_close(f"logits of step {step}", before.next_logits["logits"], logits)
+        assert_close(f"loss of step {step}", after.record["loss"], loss, 1e-5)
+        weights = after.load().state_dict()
+        # Loading the moments as a model gives them the names and shapes that transformers has in memory.
+        (after.folder / "exp_avg.safetensors").replace(after.folder / "model.safetensors")
+        earlier, moments = moments, after.load().double().state_dict()
+        # Some gradients are zero or nearly so, and those may be off by one rounding of the whole gradient.
+        rounding = torch.finfo(torch.float32).eps * after.record["gradient_norm"]
+        for name, weight in model.named_parameters():
+            old = earlier.get(name, torch.zeros(()))
+            ours = (moments[name] - BETAS[0] * old) / (1 - BETAS[0])
+            theirs = torch.zeros_like(weight) if weight.grad is None else weight.grad
+            # A decay's gradient is a sum of terms that cancel. In float32, transformers' own is off by up to 3.4e-4.
+            tolerance = 1e-3 if name.endswith(("A_log", "dt_bias")) else TOLERANCE
+            assert_close(
+                f"{name} in step {step}", ours, theirs, tolerance, noise=rounding + 2e-6 * old.norm().item()
+            )
+        model.load_state_dict(weights)
 
 
 @pytest.mark.parametrize("name", published.OTHER_FAMILIES)
@@ -336,7 +385,9 @@ def test_the_projection_and_the_gate_scale_change_only_the_update(oracle, tmp_pa
             moments = dict(exp_avg=before.exp_avg[name].clone(), exp_avg_sq=before.exp_avg_sq[name].clone())
             optimizer.state[weight] = moments | dict(step=torch.tensor(step - 1.0))
             optimizer.step()
-            assert_close(f"update of {name}", after.weights[name] - start, projected(name, weight) - start, 1e-3)
+            assert_close(
+                f"update of {name}", after.weights[name] - start, projected(name, weight) - start, 1e-3
+            )
 
 
 def newton_schulz_in_f32(matrix, coefficients, steps, eps):

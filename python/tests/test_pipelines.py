@@ -55,7 +55,7 @@ def pool_and_data(tmp_path_factory):
         yield pool, root / "data"
 
 
-@pytest.mark.parametrize("family", ["gpt_oss", "qwen3_5_moe", "gemma4"])
+@pytest.mark.parametrize("family", ["gpt_oss", "qwen3_next", "qwen3_5_moe", "gemma4"])
 def test_layers_of_several_types_have_the_digests_of_one_host_in_either_pipeline(pool_and_data, family):
     pool, data = pool_and_data
     job = {"steps": 2, "tokens_per_step": 4096, "eval.tokens": 256, "data.path": data}

@@ -37,6 +37,8 @@ pub(crate) struct Catalog {
     pub unnumbered: BTreeMap<IndexName, Index>,
     /// The latest step of such an index that could not be read.
     pub damaged_unnumbered_step: Option<u64>,
+    /// Whether a server of those releases has announced a change.
+    pub has_removals: bool,
     /// The [leases](crate::lease) of restores, and when each was renewed.
     pub leases: BTreeMap<Path, SystemTime>,
     /// The [findings](crate::findings) of each pool, once they have been read.
@@ -119,6 +121,7 @@ impl Archive {
                     }
                 }
                 ([LEASES, _], _) => drop(catalog.leases.insert(path, object.last_modified.into())),
+                ([legacy::REMOVALS, _], _) => catalog.has_removals = true,
                 ([_], _) => legacy::enter(self, path, object.last_modified.into(), &mut catalog).await?,
                 _ => {}
             }

@@ -5,24 +5,30 @@
 //! JOB/STEP.json     an index without the pool's id, and perhaps with a checksum
 //! JOB/spare-index   a second copy of the index that was written last, in some archives
 //! JOB/spares/NAME   a second copy of a file, which may be the only one
+//! JOB/claim         which job has the id, for as long as that has no such index
+//! JOB/removals/X    says that a server is writing such an index, or removing files
 //! ```
 //!
-//! Their `JOB/claim` and `JOB/removals/` only kept servers of those releases apart, and are not read.
+//! A server of 14289529 removes from `JOB/files` what no such index leads to. It leaves a folder alone that has none of those
+//! and another job's claim, and it never removes a spare. So a writer first replaces the claim, and adds spares if it then sees
+//! that such a server has got in before it.
 
 use std::time::SystemTime;
 
 use object_store::path::Path;
 use serde_json::Value;
+use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::FileId;
 
 use crate::catalog::Catalog;
 use crate::index::{Index, IndexName};
 use crate::lineage::Lineage;
 use crate::marker::MARKER;
-use crate::objects::path_in;
+use crate::objects::{folder_of, path_in};
 use crate::{Archive, ArchiveError};
 
 pub(crate) const SPARES: &str = "spares";
+pub(crate) const REMOVALS: &str = "removals";
 const SPARE_INDEX: &str = "spare-index";
 /// Such an index comes before every other of its step.
 const SERIAL: u64 = 0;
@@ -63,22 +69,43 @@ fn decode(bytes: &[u8]) -> Option<Index> {
     serde_json::from_value(fields).ok().filter(|_| is_intact)
 }
 
+/// Keeps servers of 14289529 out of the folder of `id`, unless they have an index there.
+pub(crate) async fn claim(archive: &Archive, id: &JobId) -> Result<(), ArchiveError> {
+    let line = "a later release";
+    let content = format!("{line}\n{}\n", blake3::hash(line.as_bytes()));
+    archive.write_unless_intact(folder_of(id).join("claim"), content.into(), |_| true).await
+}
+
 pub(crate) fn spare_path(file: &FileId) -> Path {
     path_in(SPARES, file)
 }
 
 impl Catalog {
+    /// Whether a server of an earlier release may remove files, in spite of a [`claim`] that was written before this listing.
+    pub fn may_be_swept(&self) -> bool {
+        self.has_removals || !self.unnumbered.is_empty() || self.damaged_unnumbered_step.is_some()
+    }
+
+    /// Such a server gives up a step that it has an index of only for one that has more.
+    pub fn needs_spares(&self, manifest: &FileId) -> bool {
+        self.may_be_swept() && self.unnumbered.values().all(|index| index.manifest != *manifest)
+    }
+
     pub fn has_spare(&self, file: &FileId) -> bool {
         self.set_aside.get(file).is_some_and(|paths| paths.contains(&spare_path(file)))
     }
 }
 
-/// Writes each such index under today's names too, since it may be the only copy of its job file. It can be repeated.
+/// Writes each such index under today's names too, since it may be the only copy of its job file. It also claims the jobs
+/// of 1e2aad9c. It can be repeated.
 pub(crate) async fn copy_indices(archive: &Archive) -> Result<Vec<String>, ArchiveError> {
     let mut warnings = Vec::new();
     for id in archive.jobs().await? {
         let copy = async {
             let catalog = archive.catalog(&id).await?;
+            if catalog.indices.len() > catalog.unnumbered.len() {
+                claim(archive, &id).await?;
+            }
             for (name, index) in catalog.unnumbered {
                 archive.write_index(&id, name, index.encode()).await?;
             }

@@ -3,6 +3,7 @@
 //! ```text
 //! .trimtab-archive/format-1                  the marker, which a bare mount point lacks
 //! .findings-POOL/HOST.COUNT                  that pool has found that host faulty so often
+//! JOB/claim                                  keeps servers of 14289529 out
 //! JOB/leases/X                               asks prunes to leave the job alone while it is restored
 //! JOB/files/NAME                             shards, manifests and history, under the names that they have on the hosts
 //! JOB/indices/STEP.SERIAL.LINEAGE.HASH.json  an index: a submission, the manifest of that step, and the pool that wrote it

@@ -412,10 +412,10 @@ impl Pruner<'_> {
     }
 }
 
-/// The [spares](legacy) of the files that go, and of those that are in their usual place too.
+/// The [spares](legacy) of the files that go, and the others too once they protect from nothing.
 fn spent_spares(catalog: &Catalog, staying: &Reach, going: &Reach) -> Vec<(FileId, Path)> {
     let is_spent = |file: &&FileId| {
-        let is_safe = catalog.files.contains_key(file);
+        let is_safe = catalog.files.contains_key(file) && !catalog.may_be_swept();
         catalog.has_spare(file)
             && if staying.files.contains(file) { is_safe } else { going.files.contains(file) }
     };

@@ -29,7 +29,7 @@ pub struct BalanceConfig {
     /// Steps by which global counts reach the controller late.
     // It shows how the controller bears late counts. It gains nothing itself: the lower loss that was seen with it came
     // from the groups that it turns on. It is off because it raised the drops of 512 experts from 0.001% to 0.036% at a
-    // lag of 2 (docs/guide/balance.md). Set it only to study delay. See journal/decisions/balance/controller.md.
+    // lag of 2. Set it only to study delay. See journal/decisions/balance/controller.md.
     pub count_lag: CountLag,
     /// Routing rounds in each batch partition; see [`BalanceConfig::rounds_wanted`].
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -92,6 +92,15 @@ fn only_the_lost_hosts_group_has_its_microbatches_computed_again() {
     }
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "a repeated step has no count")]
+fn every_step_that_is_computed_again_counts_its_microbatches() {
+    let ((_, recomputed), repeats) =
+        run_and_count_repeats(39, &[DROPLESS], |cluster| strike(cluster, &[kill_in_the_backward_pass()]));
+    assert_eq!(recomputed.len(), repeats, "a repeated step has no count");
+}
+
 /// The hosts that are in the forward pass of their second and last microbatch, once all have begun that.
 fn still_going_forward(cluster: &Scripted<'_>) -> Vec<Node> {
     let since_backward = |host| {

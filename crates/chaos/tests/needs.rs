@@ -202,10 +202,10 @@ fn the_leftovers_of_a_first_save_do_not_keep_its_job_from_starting() {
 }
 
 /// Runs `script` on a job with short steps, whose disks have room for fewer than five.
-fn on_tight_disks(script: impl FnOnce(&mut Scripted<'_>, u64)) {
+fn on_tight_disks(seed: u64, script: impl FnOnce(&mut Scripted<'_>, u64)) {
     let mut scenario = pool(2, 0, 2);
     scenario.weather.phase_ms_max = 20;
-    SIMULATOR.run_script(0, &scenario, &LARGE_STATE, |cluster| {
+    SIMULATOR.run_script(seed, &scenario, &LARGE_STATE, |cluster| {
         cluster.poll_until("the first step is saved", 1, |it| it.committed_step() == Some(1));
         let step_bytes = state_bytes(cluster, 0);
         cluster.set_disk_capacity(step_bytes * 24 / 5);
@@ -216,7 +216,7 @@ fn on_tight_disks(script: impl FnOnce(&mut Scripted<'_>, u64)) {
 
 #[test]
 fn the_steps_from_before_a_pause_do_not_fill_tight_disks() {
-    on_tight_disks(|cluster, _| {
+    on_tight_disks(0, |cluster, _| {
         assert!(cluster.order(Order::Pause, LIMIT_MS));
         cluster.wait(3000);
         cluster.take_waste();
@@ -228,7 +228,18 @@ fn the_steps_from_before_a_pause_do_not_fill_tight_disks() {
 
 #[test]
 fn a_tight_disk_that_was_full_for_a_moment_is_tried_again() {
-    on_tight_disks(|cluster, step_bytes| {
+    fill_tight_disks_for_a_moment(0);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it waits for disk space")]
+fn a_job_with_room_for_three_steps_goes_on_while_repair_pins_one() {
+    fill_tight_disks_for_a_moment(12);
+}
+
+fn fill_tight_disks_for_a_moment(seed: u64) {
+    on_tight_disks(seed, |cluster, step_bytes| {
         cluster.set_disk_capacity(step_bytes * 11 / 5);
         cluster.wait_until("it waits for room", |it| it.job("job").unwrap().state == JobState::Stalled);
         cluster.set_disk_capacity(step_bytes * 19 / 5);

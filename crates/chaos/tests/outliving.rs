@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use tracing_subscriber::filter::Targets;
+use trimtab_chaos::history::{Expected, Step, worst_window};
 use trimtab_chaos::nemesis::{Disruption, Node, Phase, Testbed, Trigger};
 use trimtab_chaos::sim::{LONG_LINE_VARIANT, Scenario, Scripted, Simulator, Survivals};
 use trimtab_checkpoint::sabotage::{Bug, plant};
@@ -47,13 +48,8 @@ fn run_with(seed: u64, phase_ms_max: u64, keys: &[&str], disturb: impl FnOnce(&m
         disturb(cluster);
         cluster.poll_until("step 4 is saved", 100, |it| it.committed_step() >= Some(4));
         cluster.weather.phase_ms_max = 10;
-        let seen = |cluster: &Scripted<'_>| {
-            let history = cluster.recorder().history();
-            let records = history.iter().flat_map(|it| it.seen.records()).filter(|it| it.step <= STEPS);
-            BTreeMap::from_iter(records.map(|it| (it.step, it.clone())))
-        };
-        cluster.wait_until("clients have seen its steps", |it| seen(it).len() == STEPS as usize);
-        let steps = seen(cluster);
+        cluster.wait_until("clients have seen its steps", |it| seen_steps(it).len() == STEPS as usize);
+        let steps = seen_steps(cluster);
         outcome = Some(Run {
             digests: steps.values().map(|it| it.digest.clone()).collect(),
             recomputed: steps.values().map(|it| it.extras["recomputed_microbatches"].as_u64().unwrap()).sum(),
@@ -61,6 +57,12 @@ fn run_with(seed: u64, phase_ms_max: u64, keys: &[&str], disturb: impl FnOnce(&m
         });
     });
     outcome.unwrap()
+}
+
+fn seen_steps(cluster: &Scripted<'_>) -> BTreeMap<u64, Step> {
+    let history = cluster.recorder().history();
+    let records = history.iter().flat_map(|it| it.seen.records()).filter(|it| it.step <= STEPS);
+    BTreeMap::from_iter(records.map(|it| (it.step, it.clone())))
 }
 
 fn clean_digests() -> Vec<String> {
@@ -106,6 +108,19 @@ fn a_pass_goes_on_without_a_host_that_is_killed_or_frozen() {
     });
 }
 
+/// For when the `first` host has just been frozen.
+fn disturb_further(cluster: &mut Scripted<'_>, seed: u64, [leader, first, second]: [Node; 3]) {
+    match seed % 3 {
+        0 => cluster.disrupt(&[leader], Disruption::Kill),
+        1 => cluster.disrupt(&[second], Disruption::Kill),
+        _ => {}
+    }
+    if !seed.is_multiple_of(3) {
+        cluster.wait(4500);
+        cluster.revive(first);
+    }
+}
+
 #[test]
 fn it_outlives_a_second_loss_a_host_that_wakes_and_a_change_of_leader() {
     let clean = clean_digests();
@@ -113,18 +128,35 @@ fn it_outlives_a_second_loss_a_host_that_wakes_and_a_change_of_leader() {
         let outcome = run_at(seed, 2 * OUTLASTS_A_TIMEOUT_MS, |cluster| {
             let (leader, second) = (cluster.leader(), victim(cluster, seed + 4));
             let first = strike(cluster, seed, Disruption::Freeze);
-            match seed % 3 {
-                0 => cluster.disrupt(&[leader], Disruption::Kill),
-                1 => cluster.disrupt(&[second], Disruption::Kill),
-                _ => {}
-            }
-            if seed % 3 > 0 {
-                cluster.wait(4500);
-                cluster.revive(first);
-            }
+            disturb_further(cluster, seed, [leader, first, second]);
         });
         assert_eq!(outcome.digests, clean, "seed {seed}");
         assert_eq!(outcome.survivals, Survivals { finished: 1, completed: 0 }, "seed {seed}");
+    });
+}
+
+/// Those two scenes again, with short phases, a later strike, and any spot host as the victim. The pass may then be over before a
+/// frozen host is given up, or lose the head's only replica, so it need not go on.
+#[test]
+fn the_digests_are_the_same_if_the_pass_ends_first_or_cannot_go_on() {
+    let (clean, spot_host) = (clean_digests(), |seed: u64| HOSTS - 1 - seed as usize % SPOT_HOSTS);
+    let scenes = Vec::from_iter((0..6u64).flat_map(|seed| [(seed, false), (seed, true)]));
+    scenes.into_par_iter().for_each(|(seed, is_second)| {
+        let outcome = run_with(seed, 100, &["min_hosts=6"], |cluster| {
+            let disruption = match is_second {
+                false => [Disruption::Kill, Disruption::Freeze, Disruption::CutPower][seed as usize % 3],
+                true => Disruption::Freeze,
+            };
+            let leader = cluster.leader();
+            cluster.poll_until("step 3 is saved", 1, |it| it.committed_step() == Some(3));
+            let trigger =
+                Trigger { phase: Phase::Backward, skip: 12, disruption, victim: Some(spot_host(seed)) };
+            assert!(cluster.await_trigger(trigger, 60_000).is_some());
+            if is_second {
+                disturb_further(cluster, seed, [leader, spot_host(seed), spot_host(seed + 4)]);
+            }
+        });
+        assert_eq!(outcome.digests, clean, "seed {seed}, {is_second}");
     });
 }
 
@@ -204,6 +236,37 @@ fn seeds_with_losses_in_their_steps_pass_and_most_outlive_some() {
         outcome.survivals != Survivals::default()
     };
     assert!((0..8u64).into_par_iter().filter(has_outlived).count() >= 5);
+}
+
+/// Its only step is one in which its layer has lost a replica, and it is gone before later ones could make up for that.
+#[test]
+#[should_panic(expected = "see docs/known-issues.md")]
+fn a_host_that_leaves_right_after_it_has_made_up_for_a_lost_one_was_level() {
+    let mut scenario = Scenario { hosts_wanted: 6, spot_hosts: 4, ..Scenario::clean(LONG_LINE_VARIANT) };
+    (scenario.layout.host_count, scenario.layout.copies, scenario.weather.phase_ms_max) = (6, 2, 100);
+    let lose = |victim: Node, cluster: &mut Scripted<'_>| {
+        cluster.answers_while_computing = true;
+        let trigger =
+            Trigger { phase: Phase::Backward, skip: 6, disruption: Disruption::Kill, victim: Some(victim) };
+        assert!(cluster.await_trigger(trigger, 60_000).is_some());
+        cluster.poll_until("clients have seen step 1", 1, |it| !seen_steps(it).is_empty());
+        assert_eq!(cluster.survivals(), Survivals { finished: 1, completed: 0 });
+        let (expected, layout) = (Expected::of(&cluster.job_file(&[]).spec), cluster.layout());
+        let busiest = |cluster: &Scripted<'_>| {
+            worst_window(&Vec::from_iter(seen_steps(cluster).values()), &expected).unwrap()
+        };
+        let leaver = busiest(cluster).host;
+        cluster.disrupt(
+            &Vec::from_iter(layout.hosts().filter(|&it| layout.name(it) == leaver)),
+            Disruption::Kill,
+        );
+        cluster.wait_until("clients have seen its steps", |it| seen_steps(it).len() == STEPS as usize);
+        let busiest = busiest(cluster);
+        assert!(busiest.host != leaver || busiest.ratio <= 1.3, "{busiest:?}; see docs/known-issues.md");
+    };
+    for victim in 1..5 {
+        Simulator::new().unwrap().run_script(0, &scenario, &["min_hosts=4"], |cluster| lose(victim, cluster));
+    }
 }
 
 #[test]

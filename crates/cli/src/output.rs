@@ -95,8 +95,9 @@ pub fn log_to_stderr(queue: Option<LogQueue>) {
             BoxMakeWriter::new(move || queue.clone())
         }
     };
-    let filter =
-        EnvFilter::try_from_env("TRIMTAB_LOG").unwrap_or_else(|_| EnvFilter::new("warn,trimtab=info"));
+    // The verifier logs each certificate that it refuses. Its caller gets that error too, and may yet find the pool's authority.
+    let usual = "warn,trimtab=info,rustls_platform_verifier=off";
+    let filter = EnvFilter::try_from_env("TRIMTAB_LOG").unwrap_or_else(|_| EnvFilter::new(usual));
     let log = tracing_subscriber::fmt::layer()
         .with_writer(writer)
         .with_ansi(io::stderr().is_terminal())

@@ -542,3 +542,37 @@ fn records_under_any_name_are_never_read_as_raw_json() {
         assert!(beside(name).unwrap_err().contains(complaint), "{name}");
     }
 }
+
+#[test]
+fn a_text_beside_its_masked_tokens_needs_a_field() {
+    let lines = each(|it| format!("{}\n", json!({"text": it, "input_ids": [65, 66], "labels": [-100, 66]})));
+    let table = format!("text,input_ids,labels\n{}", "Some words,[65],[-100]\n".repeat(200));
+    for (name, text) in [("a.jsonl", &lines), ("a.txt", &lines), ("a.csv", &table)] {
+        let files = [(name, text.as_bytes())];
+        let refusal = prepared(&files, None).unwrap_err();
+        assert!(refusal.contains("--field input_ids"), "{name}: {refusal}");
+        assert!(prepared(&files, Some("text")).is_ok(), "{name}");
+    }
+}
+
+#[test]
+fn a_second_download_is_refused_and_another_file_of_such_a_name_is_read() {
+    let (lines, others) = (lines(), lines().replace("sailed", "rolled"));
+    for name in
+        ["a (1).jsonl", "a(2).jsonl", "a - Copy.jsonl", "a copy 2.jsonl", "Copy of a.jsonl", "a.jsonl.1"]
+    {
+        let refusal = prepared(&[("a.jsonl", lines.as_bytes()), (name, lines.as_bytes())], None).unwrap_err();
+        assert!(refusal.contains("is a copy"), "{name}: {refusal}");
+    }
+    let both = prepared(&[("a.jsonl", lines.as_bytes()), ("a (1).jsonl", others.as_bytes())], None);
+    assert!(both.unwrap().0.contains("rolled"));
+}
+
+#[test]
+fn rarer_names_of_held_out_files_are_not_trained_on() {
+    let (lines, others) = (lines(), lines().replace("sailed", "rolled"));
+    for name in ["held_out.jsonl", "held-out.jsonl", "devtest.jsonl", "testdata.jsonl"] {
+        let files = [("train.jsonl", lines.as_bytes()), (name, others.as_bytes())];
+        assert_eq!(prepared(&files, None).unwrap().1, [name]);
+    }
+}

@@ -353,3 +353,64 @@ fn token_ids_keep_their_loss_mask_and_lose_their_padding() {
     assert_refused("", &with(row, "loss_mask", json!([1])), "one integer for each token");
     assert_refused("", &json!({"input_ids": [256]}), "line 1 holds the token 256");
 }
+
+#[test]
+fn a_mask_under_an_unknown_key_is_refused_unless_a_known_one_says_the_same() {
+    let row = json!({"input_ids": b"QQAA", "special_tokens_mask": [1, 0, 0, 0]});
+    for (key, mask) in [
+        ("shift_labels", json!([-100, 65, 65, -100])),
+        ("target_ids", json!([-100, -100, 65, 65])),
+        ("response_mask", json!([false, false, true, true])),
+        ("action_mask", json!([0, 1, 1])),
+        ("loss_weights", json!([0.0, 0.0, 1.0, 1.0])),
+        ("prompt_length", json!(2)),
+    ] {
+        let row = with(row.clone(), key, mask);
+        assert_refused("", &row, key);
+        assert_eq!(trained("", &with(row, "loss_mask", json!([0, 0, 1, 1]))).unwrap(), "QQ[AA]");
+    }
+}
+
+#[test]
+fn a_list_of_messages_as_text_is_no_question_or_answer() {
+    let [question, answer] = [said("user", "Q"), said("assistant", "A")].map(|it| json!([it]).to_string());
+    for (prompt, completion) in
+        [(&*question, "A"), ("Q", &answer), ("[{'content': 'Q', 'role': 'user'}]", "A")]
+    {
+        assert_refused(TEMPLATE, &json!({"prompt": prompt, "completion": completion}), "decode it");
+    }
+    assert!(trained(TEMPLATE, &json!({"prompt": "Write a dialogue.", "completion": question})).is_ok());
+}
+
+#[test]
+fn an_answer_that_a_rarer_key_excludes_or_holds_is_heeded_or_refused() {
+    let turns =
+        |bad: Value| json!({"messages": [said("user", "P"), bad, said("user", "Q"), said("assistant", "A")]});
+    let marked = |key, value: Value| turns(with(said("assistant", "B"), key, value));
+    for (key, value) in [("loss_weight", json!(0.0)), ("do_train", json!(false))] {
+        assert_eq!(trained(TEMPLATE, &marked(key, value)), trained(TEMPLATE, &marked("weight", json!(0))));
+    }
+    assert_refused(TEMPLATE, &marked("label", json!(false)), "label");
+    let record = turns(said("assistant", "B"));
+    for (key, bad, good) in [
+        ("loss_mask", json!([0, 0, 0, 1]), json!([0, 1, 0, 1])),
+        ("weights", json!([0.0, 1.0]), json!([1.0, 1.0])),
+        ("mask", json!("Assistant"), json!("User")),
+    ] {
+        assert_refused(TEMPLATE, &with(record.clone(), key, bad), key);
+        assert_eq!(trained(TEMPLATE, &with(record.clone(), key, good)), trained(TEMPLATE, &record));
+    }
+    let open = json!({"messages": [said("user", "P"), said("assistant", "B"), said("user", "Q")]});
+    for key in ["answer", "ideal", "ground_truth"] {
+        assert_refused(TEMPLATE, &with(open.clone(), key, "A"), "last answer");
+    }
+}
+
+#[test]
+fn a_conversation_beside_its_masked_tokens_is_refused() {
+    for record in [plain(), json!({"instruction": "Q", "output": "A"})] {
+        let record = with(record, "input_ids", json!(b"QA"));
+        assert_eq!(trained(TEMPLATE, &record), trained(TEMPLATE, &plain()));
+        assert_refused(TEMPLATE, &with(record, "labels", json!([-100, 65])), "--field input_ids");
+    }
+}

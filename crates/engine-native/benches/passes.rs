@@ -86,6 +86,7 @@ fn main() {
         steps: 9,
         seed: 1,
         logits_per_bias: None,
+        fits_offsets: true,
     };
     let (engine, mut timer) = (NativeEngine::new(job), Timer::default());
     let held =

@@ -9,7 +9,7 @@ use trimtab_numerics::{IntegerFactors, Path, Random, sharing};
 
 use crate::*;
 
-mod pieces;
+mod causal_order;
 mod shortcuts;
 
 const VOCAB: usize = 203;
@@ -170,6 +170,7 @@ pub(crate) fn job<'a>(
         steps: 10,
         seed: 1,
         logits_per_bias: None,
+        fits_offsets: true,
     }
 }
 

@@ -40,7 +40,10 @@ pub(super) fn link_fault(members: &[Peer], error: &MeshError) -> Fault {
 
 pub(super) fn file_fault(error: FileError) -> Fault {
     match error {
-        FileError::Unreachable(host, _) => Fault::Cut(host),
+        FileError::Unreachable(host, why) => {
+            tracing::info!("host {host} cannot be reached for a file: {why}");
+            Fault::Cut(host)
+        }
         FileError::Refused(host, error @ BlobStoreError::Disk(_)) => Fault::Disk(host, error.to_string()),
         FileError::Refused(
             host,

@@ -114,6 +114,7 @@ impl Generation {
             Some(never) = self.lot.interruption.run_until_cancelled(vitals::report(reporter, &self.mesh, &self.lot.meter, &self.host)) => match never {},
             never = orders.answer(reporter), if self.role.rank == 0 => match never {},
         };
+        self.lot.ended.cancel();
         if self.lot.interruption.is_cancelled() {
             return None;
         }
@@ -300,7 +301,7 @@ pub(super) async fn load(
 async fn deliver(host: &Host, assignment: &Assignment, late: Arc<LateChunks>) -> Result<(), Fault> {
     let platform = host.config.machine.platform;
     let (reader, mut reads) =
-        (&ChunkReader::new(host.files.clone(), platform, assignment.job.clone()), Vec::new());
+        (&ChunkReader::new(host.files_for(assignment), platform, assignment.job.clone()), Vec::new());
     for source @ &Source { index, hash, .. } in assignment.sources.iter().filter(|it| late.contains(it.index))
     {
         let late = late.clone();

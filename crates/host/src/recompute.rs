@@ -131,7 +131,7 @@ async fn in_a_process(starter: &Starter, listener: &MeshListener, request: Reque
         }
     }
     process.kill_now();
-    Err("the job's process is frozen, or gets no processor time".into())
+    Err(trimtab_protocol::vitals::PROCESS_IS_FROZEN.into())
 }
 
 /// The work itself, in the job's process.

@@ -31,7 +31,7 @@ pub(super) async fn recover<'a>(
     let (goes_on, pass) = call_the_roll(host, assignment, communicator).await?;
     let loading = async {
         let missing = sources.iter().filter(|source| resident.get(source.index).is_none());
-        load(host, host.files.loading(missing), &assignment.job, sources, &resident).await?;
+        load(host, host.files_for(assignment).loading(missing), &assignment.job, sources, &resident).await?;
         tracing::debug!(step, chunks = sources.len(), "loaded the saved step");
         let mut saver = OptionFuture::from(goes_on.then_some(start_saver)).await;
         if let Some(saver) = saver.as_mut().filter(|_| assignment.logs_gradients) {

@@ -27,7 +27,7 @@ const PROGRESS_POLL: Duration = Duration::from_millis(100);
 pub(super) struct LotControl {
     pub open: OpenLot,
     pub interruption: CancellationToken,
-    /// Says that its task has ended, and so has dropped the trainer.
+    /// Says that its task has dropped the trainer, by ending or by giving the generation up.
     pub ended: CancellationToken,
     /// Set once the trainer is gone, with its fault if it had one.
     pub outcome: Arc<SetOnce<Option<Fault>>>,
@@ -36,6 +36,11 @@ pub(super) struct LotControl {
 }
 
 impl LotControl {
+    /// Whether a trainer has work to go on with. One that was dropped runs until its next await, and may open a lot meanwhile.
+    pub fn can_go_on(&self) -> bool {
+        self.open.is_open() && !self.ended.is_cancelled()
+    }
+
     /// Runs the trainer, and notes how that has ended.
     pub async fn attend(self, training: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
         struct Cancelled<'a>(&'a SetOnce<Option<Fault>>);

@@ -23,6 +23,8 @@ use crate::{Job, JobError, JobSpec, init_tokenizer};
 
 const HEAD: &str = "lm_head.weight";
 const EMBEDDING: &str = ".embed_tokens.weight";
+/// A tensor that is finer than bfloat16 nearly always shows that within so many values.
+const SAMPLED_VALUES: usize = 256;
 
 /// Where a job's initial weights and biases come from.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -36,18 +38,32 @@ pub struct InitConfig {
     pub adapter: Option<PathBuf>,
 }
 
+/// How much of the initial weights binding reads.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reading {
+    Whole,
+    /// The beginning of each tensor, which shows its name, shape and type. That gives no digest.
+    Beginnings,
+}
+
 impl JobSpec {
     /// Reads the folder of `[init]`. A spec that goes on with `earlier` keeps what the folder had declared by then.
-    pub(crate) fn bind_init(&mut self, data: &Dataset, earlier: Option<&Self>) -> Result<(), JobError> {
+    pub(crate) fn bind_init(
+        &mut self,
+        data: &Dataset,
+        earlier: Option<&Self>,
+        reading: Reading,
+    ) -> Result<(), JobError> {
         self.base = self.base.take().or_else(|| earlier?.base.clone());
         let Some(init) = &self.init else { return Ok(()) };
         let folder = init.open(self, data.vocab(), data.opener());
         let (init, usual) = if let Some(earlier) = earlier.filter(|spec| spec.init.is_some()) {
-            let bound = folder.and_then(|folder| init.bind(self, &folder, data, earlier.init.as_ref()));
+            let bound = folder
+                .and_then(|folder| init.bind(self, &folder, data, earlier.init.as_ref(), Reading::Whole));
             (bound.or_else(|error| init.as_it_was(earlier, error))?, earlier.model.frozen_in_f32)
         } else {
             let folder = folder?;
-            let init = init.bind(self, &folder, data, None)?;
+            let init = init.bind(self, &folder, data, None, reading)?;
             let mut base = BaseModel::read(
                 &folder,
                 &init.path,
@@ -56,7 +72,8 @@ impl JobSpec {
                 &data.opener().names_in(&init.path.join(TEMPLATES_FOLDER))?,
             )?;
             let config = folder.config()?;
-            let untrained = self.untrained_in(&init.path, &config, data)?;
+            let untrained =
+                self.untrained_in(&init.path, &config, data)?.filter(|_| reading == Reading::Whole);
             // Earlier releases cannot read such a folder, and know that of a job with side files.
             if untrained.is_some() || plain_config(config.clone()) != config {
                 base.note_untrained(untrained, &init.path)?;
@@ -65,7 +82,8 @@ impl JobSpec {
             base.adapted =
                 self.lora.is_some().then_some(AdaptedFolder { path, rope_theta, rope_scaling: None });
             self.base = Some(base);
-            (init, self.frozen_weights_that_need_f32(&folder, data.vocab())?)
+            let values_max = if reading == Reading::Whole { usize::MAX } else { SAMPLED_VALUES };
+            (init, self.frozen_weights_that_need_f32(&folder, data.vocab(), values_max)?)
         };
         // A value that means what the usual one does is also written like it.
         self.model.frozen_in_f32 =
@@ -260,6 +278,7 @@ impl InitConfig {
         folder: &ModelFolder,
         data: &Dataset,
         admitted: Option<&Self>,
+        reading: Reading,
     ) -> Result<Self, JobError> {
         let is_admitted = admitted.is_some();
         if !is_admitted {
@@ -280,8 +299,15 @@ impl InitConfig {
         }
         let adapter = self.open_adapter(spec, data.vocab(), data.opener())?;
         let of_adapter = adapter.map(|(folder, layout)| folder.sum(&layout, spec.model.experts));
-        let sum = of_adapter.transpose().map_err(JobError::Adapter)?.unwrap_or_default()
-            + folder.sum(tensors.clone())?;
+        let mut sum = of_adapter.transpose().map_err(JobError::Adapter)?.unwrap_or_default();
+        match reading {
+            Reading::Whole => sum += folder.sum(tensors.clone())?,
+            Reading::Beginnings => {
+                for (name, shape) in &tensors {
+                    folder.read(name, shape, 0, &mut [0.0][..usize::from(!shape.contains(&0))])?;
+                }
+            }
+        }
         match &own_model {
             Some(model) => model.check_tensors_of(folder)?,
             None => {
@@ -289,7 +315,10 @@ impl InitConfig {
                 // Some programs save a tied matrix under both its names.
                 let embedding =
                     used.iter().find(|name| name.ends_with(EMBEDDING)).expect("every model has one");
-                if folder.has(HEAD) && folder.checksum(HEAD)? == folder.checksum(embedding)? {
+                if folder.has(HEAD)
+                    && (reading == Reading::Beginnings
+                        || folder.checksum(HEAD)? == folder.checksum(embedding)?)
+                {
                     used.insert(HEAD.into());
                 }
                 folder.check_has_only(&used)?;
@@ -298,14 +327,15 @@ impl InitConfig {
         let changes = ExportChanges::of(spec, data.vocab(), folder)?;
         let as_before = admitted.filter(|before| changes.reading_for(before, folder, sum).is_ok());
         let digest = as_before.and_then(|before| before.digest.clone()).unwrap_or_else(|| sum.digest());
-        self.check_digest(&digest)?;
+        let digest = (reading == Reading::Whole).then_some(digest);
+        digest.iter().try_for_each(|digest| self.check_digest(digest))?;
         let canonical = |key, path: &Path| {
             let path = canonical_s3_url(path).or_else(|| data.opener().canonicalize(path).ok());
             path.filter(|path| path.to_str().is_some())
                 .ok_or_else(|| JobError::key(key, "must be a folder with a UTF-8 path"))
         };
         let adapter = self.adapter.as_ref().map(|path| canonical("init.adapter", path)).transpose()?;
-        Ok(Self { path: canonical("init.path", &self.path)?, digest: Some(digest), adapter })
+        Ok(Self { path: canonical("init.path", &self.path)?, digest, adapter })
     }
 }
 

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_data::{Batches, DataConfig, DataRoots, Dataset, Heldout, Packing};
 use trimtab_model::torch::Probe;
 
+use crate::init::Reading;
 use crate::{BatchLayout, JobError, JobSpec, Rule, Upload};
 
 /// A job. One that arrives through serde has been checked like a job file.
@@ -34,7 +35,22 @@ impl Job {
     /// Like [`Job::bind`], for a spec that goes on with `earlier` if there is one. A job that was saved without
     /// a [`Rule`] does not get it unless the spec names it, and so keeps its fingerprint and its bits.
     /// The folder of `[init]` is not judged anew, so the caller must refuse other initial weights than `earlier` has.
-    pub fn bind_again(mut spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
+    pub fn bind_again(spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
+        Self::bind_reading(spec, data, earlier, Reading::Whole)
+    }
+
+    /// Like [`Job::bind_again`], for a job that is only planned. Of new initial weights it checks names, shapes and types,
+    /// which takes seconds at any size. They get no digest, so the job must not be trained.
+    pub fn bind_to_plan(spec: JobSpec, data: &Dataset, earlier: Option<&Self>) -> Result<Self, JobError> {
+        Self::bind_reading(spec, data, earlier, Reading::Beginnings)
+    }
+
+    fn bind_reading(
+        mut spec: JobSpec,
+        data: &Dataset,
+        earlier: Option<&Self>,
+        reading: Reading,
+    ) -> Result<Self, JobError> {
         spec.settle_left_out(earlier.map(|job| &job.spec));
         let declined = spec.declined_shortcuts();
         spec.settle_arithmetic(earlier.map(|job| &job.spec), data.vocab());
@@ -48,7 +64,7 @@ impl Job {
         spec.check_probed(data.vocab())?;
         spec.check_model_size(data.vocab())?;
         spec.own_model()?;
-        spec.bind_init(data, earlier.map(|job| &job.spec))?;
+        spec.bind_init(data, earlier.map(|job| &job.spec), reading)?;
         spec.settle_rules(earlier.map(|job| &job.spec), declined);
         spec.align_chunks(earlier.map(|job| &job.spec))?;
         if spec.fork.is_none() && earlier.and_then(|job| job.spec.probe()).is_none() {

@@ -29,6 +29,7 @@ mod limits;
 mod lost_folder;
 mod model;
 mod numerics;
+mod only_evaluating;
 mod own_model;
 mod parse;
 pub mod placement;

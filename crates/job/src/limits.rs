@@ -120,10 +120,7 @@ impl JobSpec {
         check_name("name", &self.name)?;
         self.check_sweep()?;
         self.check_epochs()?;
-        if self.steps == 0 {
-            let problem = "is 0: set it to 1 or more. To measure only the held-out loss, set it to 1 and optimizer.lr to 0";
-            return Err(JobError::key("steps", problem));
-        }
+        self.check_only_evaluating()?;
         within("steps", self.steps, 1..=STEPS_MAX)?;
         // `trimtab run --hosts 1` has nowhere to put a second copy.
         let copies_min = if self.hosts == Some(1) { 1 } else { 2 };

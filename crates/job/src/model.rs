@@ -32,6 +32,7 @@ impl Job {
             shortcuts: spec.shortcuts(),
             head_samples,
             logits_per_bias: spec.balance.logits_per_bias(),
+            fits_offsets: spec.follows(crate::Rule::FitsOffsets),
             optimizer,
             steps: spec.steps,
             seed: spec.seed,

@@ -203,6 +203,7 @@ impl JobSpec {
             has_aux_loss: self.balance.controller == ControllerKind::Aux,
             overrides_choices: self.overrides_choices(),
             moves_bias,
+            fits_offsets: self.follows(crate::Rule::FitsOffsets),
             row_precision: self.exchange.precision,
             asked: Default::default(),
         }

@@ -80,9 +80,11 @@ table! {
     /// Large experts get longer expert chunks in a small step. See journal/decisions/step/long-expert-chunks.md.
     LongExpertChunks = 2048, Gradients, 16, JobSpec::has_short_expert_chunks;
     /// See [`trimtab_model::Shortcuts::causal_order`], and journal/decisions/step/causal-pieces.md.
-    CausalOrder = 4096, Gradients, 16, JobSpec::suits_pieces;
+    CausalOrder = 4096, Gradients, 16, JobSpec::suits_causal_order;
     /// See [`trimtab_model::Shortcuts::longer_spans`].
     LongerSpans = 8192, Gradients, 16, JobSpec::takes_shortcuts;
+    /// See [`trimtab_model::absorption::Fit`], and journal/bugs/balance/experts-that-run-away.md.
+    FitsOffsets = 16384, Gradients, 16, |it| it.absorbs_bias() && it.balance.moves_bias();
 }
 
 /// Never add to them.

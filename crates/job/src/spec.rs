@@ -28,6 +28,9 @@ pub struct JobSpec {
     pub steps: u64,
     /// In a job file, passes over the data in place of `steps`. Binding turns it into those.
     pub epochs: Option<f64>,
+    /// What `steps = 0` becomes: its one step changes no weight, and is there to hold the evaluation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_evaluates: bool,
     /// Tokens in the global batch: a multiple of `model.seq_len`.
     pub tokens_per_step: TokensPerStep,
     /// Hosts wanted; without it, whoever starts the job chooses. Never changes the result.
@@ -143,6 +146,7 @@ impl JobSpec {
     /// The first protocol whose processes can read all its keys, unless those of protocol 14 can.
     pub fn protocol_needed(&self) -> Option<u32> {
         let has_keys_of_protocol_16 = self.data.doubt.is_some()
+            || self.only_evaluates
             || self.parallelism.whole_layers.is_some()
             || self.balance.steer.logits
             || self.probe().is_some_and(|probe| probe.routers_have_own_inputs)

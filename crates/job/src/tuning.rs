@@ -24,6 +24,7 @@ impl JobSpec {
         &self,
         folder: &ModelFolder,
         vocab: usize,
+        values_max: usize,
     ) -> Result<Option<FrozenInF32>, JobError> {
         if !self.freezes_weights() {
             return Ok(None);
@@ -32,7 +33,7 @@ impl JobSpec {
             ModelLayout::new(&self.model, vocab).for_training(&self.model, self.lora.as_ref(), false);
         let mut needed = None;
         for (name, shape) in layout.weights(&self.model, vocab) {
-            if folder.is_finer_than_bf16(&name, &shape, usize::MAX)? {
+            if folder.is_finer_than_bf16(&name, &shape, values_max)? {
                 match layout.sensitive_tensors().find(|it| it.name == name) {
                     Some(tensor) if tensor.is_frozen => needed = Some(FrozenInF32::Routers),
                     Some(_) => {}

@@ -125,12 +125,6 @@ fn only_a_new_wide_job_gets_the_cheaper_arithmetic_and_its_keys_can_decline_that
             assert_eq!(Job::bind_again(sent, &data, Some(&job)).unwrap(), job, "{keys:?}");
         }
     }
-    for (rules, pieces) in [("rules=12288", 2), ("rules=4096", 4)] {
-        let job =
-            Job::bind(file(&["model.seq_len=1024", "parallelism.microbatch_tokens=1024", rules]), &data);
-        let job = job.unwrap();
-        assert_eq!(job.batch_layout().pieces(4, job.native().shortcuts.piece_multiple()), pieces, "{rules}");
-    }
     let saved = Job::bind(file(&["rules=0"]), &data).unwrap();
     assert_eq!(Job::bind_again(file(&[]), &data, Some(&saved)).unwrap(), saved);
     assert!(new.as_earlier_versions_bound_it(None).iter().any(|it| it.fingerprint() == saved.fingerprint()));

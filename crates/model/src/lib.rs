@@ -39,12 +39,12 @@ mod worker_time;
 pub use config::{Activation, ConfigError, Gate, ModelConfig};
 pub use description::{ChunkId, ChunkSize, ModelDescription, Stage};
 pub use engine::{
-    EVALUATION_UNIT, Engine, EngineError, Examples, ExpertUnits, IGNORED_TARGET, InPieces, MoeGradient,
-    PIECE_MULTIPLE, Pass, PassOptions, RunUpdate, Weights, chosen_scores,
+    EVALUATION_UNIT, Engine, EngineError, Examples, ExpertUnits, IGNORED_TARGET, MoeGradient, Pass,
+    PassOptions, RunUpdate, Weights, chosen_scores,
 };
 pub use families::Family;
 pub use gradient::{
-    Addition, Allowance, Aside, ChunkGradient, Claim, GradientSums, Postponed, SCALE_BLOCK,
+    Addition, Allowance, ChunkGradient, Claim, GradientSums, Lender, Postponed, SCALE_BLOCK,
     SuspendedGradient, UnitGradient, comparable_bits,
 };
 pub use layer_types::{FullAttention, LayerType};

@@ -38,17 +38,10 @@ pub struct Shortcuts {
     pub gate_and_up_of_bytes: bool,
     /// Factors of 7 bits have one scale for 256 values in the layers' products, but not in attention's sums over tokens.
     pub long_spans: bool,
-    /// Sums over a sequence's tokens have an order that its [pieces](crate::InPieces) can keep. It is no less exact.
+    /// Sums over a sequence's tokens go tile by tile, and the keys' gradients take those from the last. It is no less exact.
     pub causal_order: bool,
     /// The products with `long_spans` have one scale for 512 values. So have those of 16 bits, and the head's forward product.
     pub longer_spans: bool,
-}
-
-impl Shortcuts {
-    /// The length of a [piece](crate::InPieces) is a multiple of this, so that no span of tokens lies in two.
-    pub fn piece_multiple(self) -> usize {
-        if self.longer_spans { Rounding::Int7By512.span() } else { crate::PIECE_MULTIPLE }
-    }
 }
 
 /// What the built-in engine needs to know of a job. The configurations must be valid.
@@ -74,6 +67,8 @@ pub struct NativeJob<'a> {
     pub shortcuts: Shortcuts,
     /// What the controller's bias is worth, if that is added to the logits and not to the scores.
     pub logits_per_bias: Option<f32>,
+    /// Whether every router that absorbs the bias has a [`Fit`](crate::absorption::Fit), and not only one with an input of its own.
+    pub fits_offsets: bool,
     /// The optimizer's settings.
     pub optimizer: &'a OptimizerConfig,
     /// The length of the learning rate's schedule.

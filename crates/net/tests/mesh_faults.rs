@@ -194,6 +194,19 @@ async fn a_very_large_mesh_waits_longer_for_a_silent_peer() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_very_large_mesh_waits_as_long_for_a_call_to_a_peer_that_it_knows() {
+    let (network, names) = (Flawed::default(), Vec::from_iter((0..128).map(|rank| rank.to_string())));
+    let hosts = Hosts::listening(network.clone(), &Vec::from_iter(names.iter().map(String::as_str))).await;
+    network.slow_to_connect.store(true, Relaxed);
+    for id in [1, 2] {
+        let meshes = Vec::from_iter((0..128).map(|rank| hosts.join_mesh(id, rank)));
+        assert_eq!(join_all(meshes.iter().map(|mesh| count(mesh.communicator(0)))).await, [Ok(128); 128]);
+        drop(meshes);
+        sleep(seconds(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_one_way_cut_is_found_by_whoever_waits_and_fails_every_channel() {
     for waiter in 0..2 {
         let (network, meshes) = linked_pair().await;

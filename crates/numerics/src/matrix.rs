@@ -48,7 +48,7 @@ impl Matrix {
     pub fn shaped(&mut self, height: usize, width: usize) -> ViewMut<'_> {
         let lines = width.div_ceil(LANES);
         // Rows a large power of two apart would compete for the same few sets of the cache.
-        let stride = (lines + usize::from(lines.is_multiple_of(16))) * LANES;
+        let stride = (lines + usize::from(lines.is_multiple_of(8))) * LANES;
         self.0.grow_to(height * stride);
         Strided { values: &mut self.0, height, width, stride }
     }

@@ -278,8 +278,8 @@ fn write_block<V: Vector>(
 
 #[inline(always)]
 fn encode_run<V: Vector>(values: &[f32], scale: f32, per_unit: f32, bytes: &mut [u8; RUN_BYTES]) {
-    let (of_scale, bytes) = bytes.split_at_mut(SCALE_BYTES);
-    of_scale.copy_from_slice(&((scale.to_bits() >> 16) as u16).to_le_bytes());
+    let [low, high, bytes @ ..] = bytes;
+    [*low, *high] = ((scale.to_bits() >> 16) as u16).to_le_bytes();
     for half in 0..RUN / LANES {
         let rounded = V::read(values, half * LANES) * V::splat(per_unit) + V::splat(SHIFTER);
         rounded.store_low_bytes(&mut bytes.as_chunks_mut().0[half]);

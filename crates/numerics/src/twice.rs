@@ -141,7 +141,7 @@ impl<V: Vector> Overwriter<V> {
     /// Whether any bit has changed.
     #[inline(always)]
     pub fn has_changed(self) -> bool {
-        self.of_vectors.largest_bits() | self.of_values != 0
+        !self.of_vectors.is_clear() | (self.of_values != 0)
     }
 }
 
@@ -240,7 +240,7 @@ fn have_same_bits<V: Vector>(a: View, b: View) -> bool {
         }
         for_lanes!(a.len(), |at| differences = differences.or_difference(V::read(a, at), V::read(b, at)));
     }
-    differences.largest_bits() == 0
+    differences.is_clear()
 }
 
 #[cfg(test)]

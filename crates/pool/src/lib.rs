@@ -20,5 +20,5 @@ pub use client::{Client, ClientConfig, ClientError, fresh_job_id};
 pub use job_log::collect_job_logs;
 pub use printable::printable;
 pub use scalars::Scalars;
-pub use server::{ApiConfig, ServeError, TlsFiles, check_room, estimate, openapi, serve};
+pub use server::{ApiConfig, ServeError, TlsFiles, check_room, derived_authority, estimate, openapi, serve};
 pub use token::Token;

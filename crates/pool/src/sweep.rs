@@ -118,12 +118,17 @@ pub(crate) fn reason_to_stop((job, curve): (&Job, &Curve), runs: &[(&Job, &Curve
         ));
     }
     let is_a_rival = |(other, its): &&(&Job, &Curve)| are_comparable([job, other]) && its.diverged.is_none();
-    let rivals = Vec::from_iter(runs.iter().filter(is_a_rival));
-    let &Evaluation { step, heldout_loss } =
-        curve.evaluations.last().filter(|it| it.step >= rule.grace_steps.unwrap_or(spec.steps / 4))?;
-    let best = rivals.iter().filter_map(|(_, its)| its.heldout_at(step)).reduce(f64::min)?;
-    exceeds(heldout_loss, best, rule.behind)
-        .then(|| format!("behind: {heldout_loss:.3} at step {step}, where the best had {best:.3}"))
+    let newest = curve.evaluations.last()?;
+    // A rival that has not come as far counts at its own newest step, if this run was behind it then and still is.
+    let lead_of = |(_, rival): &(&Job, &Curve)| {
+        let step = newest.step.min(rival.evaluations.last()?.step);
+        let (own, best) = (curve.heldout_at(step)?, rival.heldout_at(step)?);
+        let is_behind = exceeds(own.min(newest.heldout_loss), best, rule.behind);
+        (is_behind && step >= rule.grace_steps.unwrap_or(spec.steps / 4)).then_some((step, own, best))
+    };
+    let (step, own, best) =
+        runs.iter().filter(is_a_rival).filter_map(lead_of).min_by(|a, b| a.2.total_cmp(&b.2))?;
+    Some(format!("behind: {own:.3} at step {step}, where the best had {best:.3}"))
 }
 
 #[cfg(test)]
@@ -139,12 +144,23 @@ mod tests {
         (Job { spec: spec.unwrap(), vocab: 256, data_digest: blake3::hash(b""), upload: None }, curve)
     }
 
+    fn stops(own: &(Job, Curve), other: &(Job, Curve)) -> bool {
+        let runs = [(&own.0, &own.1), (&other.0, &other.1)];
+        reason_to_stop(runs[0], &runs).is_some()
+    }
+
+    #[test]
+    fn a_run_that_leads_in_steps_stops_if_it_was_behind_and_has_not_caught_up() {
+        let rival = run("seed=1", &[3.0, 2.0], None);
+        assert!(stops(&run("seed=1", &[5.0, 4.0, 3.0], None), &rival));
+        let [caught_up, overfitted] = [[5.0, 4.0, 2.1], [3.0, 2.0, 3.0]].map(|it| run("seed=1", &it, None));
+        assert!(!stops(&caught_up, &rival) && !stops(&overfitted, &rival));
+        let within_grace = run("seed=1", &[1.0], None);
+        assert!(!stops(&run("seed=1", &[5.0, 4.0, 3.0], None), &within_grace));
+    }
+
     #[test]
     fn a_run_stops_only_if_it_is_diverged_or_behind_a_sound_rival_now() {
-        let stops = |own: &(Job, Curve), other: &(Job, Curve)| {
-            let runs = [(&own.0, &own.1), (&other.0, &other.1)];
-            reason_to_stop(runs[0], &runs).is_some()
-        };
         let spike =
             Spike { first_step: 51, last_step: None, usual_loss: 2.0, peak_loss: 9.0, kept_step: None };
         let (best, slow) = (run("seed=1", &[3.0, 2.0, 2.0], None), run("seed=1", &[5.0, 2.4], None));

@@ -83,6 +83,9 @@ pub enum FromHost {
     AwaitsRepair,
 }
 
+/// What a host says when it has killed a job's process for its silence.
+pub const PROCESS_IS_FROZEN: &str = "the job's process is frozen, or gets no processor time";
+
 /// What is said of a host that has been starting Python for long.
 pub const PYTHON_IS_BLOCKED: &str =
     "Python is blocked, probably on the file system that it is installed on, and has not started";

@@ -355,7 +355,11 @@ impl Ring<'_> {
         let stages = model.stages_to(context.model().moe_layers()).await.weights;
         let mut replay = Replay::new(context.engine.clone(), stages, context.format, context.checks.tamper);
         // Left for last, a token chunk would keep one thread busy and all others waiting.
-        let priority = if context.pool.threads() > 1 { Priority::Dense(0) } else { review_priority(context) };
+        let priority = match context.pool.threads() {
+            _ if context.has_whole_layers() => self.batch.after_the_front(),
+            1 => review_priority(context),
+            _ => Priority::Dense(0),
+        };
         while let Some(piece) = pieces.next().await {
             let played = context.pool.run(task(priority), move || replay.play(&piece)).await;
             replay = played.map_err(|error| TaskError::from(error).on(context.rank))?;

@@ -46,6 +46,9 @@ pub(crate) fn skipped_updates(saved: &[u8]) -> u64 {
 
 /// Takes a step's loss and gradient norm into the `saved` figures, and says whether its update is skipped.
 pub(crate) fn skips_update(spec: &JobSpec, step: u64, figures: [f64; 2], saved: &mut Vec<u8>) -> bool {
+    if spec.only_evaluates {
+        return true;
+    }
     let (mut window, Skips { total, in_a_row }) = decode(saved);
     let Some(deviations_max) = spec.spikes.skip_above else {
         *saved = encode(&[], Skips { total, in_a_row: 0 });

@@ -1,10 +1,11 @@
 //! One pass over a batch on one host: weights come in, the group's microbatches stream through, and gradients go out.
 
+use std::future::pending;
 use std::pin::pin;
 
 use futures::future::{OptionFuture, select, try_join, try_join_all, try_join3, try_join4};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SetOnce};
 use trimtab_job::BatchLayout;
 use trimtab_job::placement::{
     Bucket, Done, LoadModel, PLANNED_ONE_IN_MIN, SavePlan, Schedule, Speeds, TokenHolders, lane_count,
@@ -192,9 +193,11 @@ impl Trainer {
         let is_forward_busy = self.forward_pass_needs_the_link();
 
         // Weights go out from their owners, and microbatches start on each layer as soon as it has arrived.
+        let has_weights = &SetOnce::new();
         let weights = async {
             let owned = |bucket| self.state.working_copies(context, bucket);
             replicas.broadcast(context, peers, owned, model).await?;
+            let _ = has_weights.set(());
             if !is_forward_busy {
                 self.lull.notify_waiters();
             }
@@ -225,8 +228,9 @@ impl Trainer {
         };
 
         let buckets = context.chunks.buckets().rev().filter(|_| batch.is_training);
-        let reductions =
-            try_join_all(buckets.map(|bucket| self.reduce(batch, bucket, &passes[bucket.index()], survival)));
+        let reduce =
+            |bucket: Bucket| self.reduce(batch, bucket, (has_weights, &passes[bucket.index()]), survival);
+        let reductions = try_join_all(buckets.map(reduce));
         let own_part = async {
             let (_, (), (), reduced) =
                 try_join4(weights, lead_capacity(batch), microbatches, reductions).await?;
@@ -307,14 +311,26 @@ impl Trainer {
         &self,
         batch: &Batch<'_>,
         bucket: Bucket,
-        passes: &Semaphore,
+        (has_weights, passes): (&SetOnce<()>, &Semaphore),
         survival: Option<&Survival<'_>>,
     ) -> Result<(Vec<(u32, ChunkGradient)>, Vec<PackedSum>), TrainError> {
         let (Batch { context, peers, model, lot, .. }, replicas) = (batch, &self.replicas);
+        let reserve = async {
+            if batch.dealing.is_some_and(|it| it.adds_to(context, bucket)) {
+                // Until then the last step's update may have that memory.
+                has_weights.wait().await;
+                replicas.reserve_sums(context, model, bucket).await;
+            }
+            pending().await
+        };
         let reduce = async {
             if replicas.holds_any(bucket) {
                 let count = match &batch.dealing {
-                    Some(dealing) => dealing.passes(context, bucket).await,
+                    Some(dealing) => tokio::select! {
+                        biased;
+                        count = dealing.passes(context, bucket) => count,
+                        never = reserve.boxed() => never,
+                    },
                     None => batch.own_microbatches().len(),
                 };
                 drop(passes.acquire_many(count as u32).await);

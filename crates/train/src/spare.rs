@@ -1,17 +1,21 @@
 //! The memory in which a host keeps what it could compute again. Nothing here can change a bit.
 //!
 //! A replica of whole layers must have room for far more token chunks than it usually holds. Its experts' gate and up values
-//! borrow that room, and are dropped when a chunk needs it.
+//! borrow that room, and are dropped when a chunk needs it. Postponed gradients borrow it too, so that a host which has fallen
+//! behind holds up no other. Those cannot be dropped, so the host takes fewer visits until it has added them.
 //!
-//! Invariant: what is held and what is kept add up to no more than the budget, as long as what is held does.
+//! Invariant: what is held, kept and lent adds up to no more than the budget, as long as visits keep to their rooms.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use trimtab_job::Job;
-use trimtab_job::placement::{Holders, Placement};
-use trimtab_model::{Allowance, ExpertUnits};
+use trimtab_job::placement::{Holders, POSTPONED_CHUNKS, Placement, postponed_bytes_wanted};
+use trimtab_model::{Allowance, ExpertUnits, Lender};
+
+/// Postponed gradients borrow at most so many times their own allowance. A host that has to leave must add them first.
+const LENT_ALLOWANCES_MAX: u64 = 4;
 
 /// One host's.
 pub(crate) struct Spare {
@@ -24,10 +28,24 @@ struct State {
     free_bytes: i128,
     /// What is left for activations that need not be recomputed. Those cannot be dropped.
     storable_bytes: u64,
+    /// The budget, less those activations and what is lent.
+    unspent_bytes: i128,
+    /// What the host's visits need at least, including those that hold nothing yet.
+    promised_bytes: u64,
+    lent_bytes: u64,
+    /// The allowance that postponed gradients want. So much stays free for the next visits.
+    wanted_bytes: u64,
     is_frugal: bool,
     /// By age, with their bytes.
     kept: BTreeMap<u64, (Arc<[ExpertUnits]>, u64)>,
     next_number: u64,
+}
+
+impl State {
+    /// Without a loan, the plan has room for all visits and for all that may be stored.
+    fn can_spend(&self, bytes: u64) -> bool {
+        self.lent_bytes == 0 || self.unspent_bytes >= (self.promised_bytes + bytes).into()
+    }
 }
 
 /// A token chunk's activations, until this is dropped.
@@ -54,7 +72,12 @@ impl Spare {
         let postponed_bytes = placement.postponed_bytes(job, rank);
         match holders.budget(rank) {
             Some(it) => {
-                (Self::with(it.activation_bytes, it.stored_bytes), Allowance::new(it.postponed_bytes))
+                let spare = Self::with(it.activation_bytes, it.stored_bytes);
+                let allowance = match postponed_bytes_wanted(job) {
+                    0 => Allowance::new(0),
+                    wanted_bytes => spare.lend_to(it.postponed_bytes, wanted_bytes),
+                };
+                (spare, allowance)
             }
             None => (
                 Self::with(placement.spare_bytes(rank) - postponed_bytes, 0),
@@ -64,9 +87,31 @@ impl Spare {
     }
 
     fn with(bytes: u64, storable_bytes: u64) -> Arc<Self> {
+        let (free_bytes, unspent_bytes) = (bytes.into(), bytes.into());
         Arc::new(Self {
-            state: State { free_bytes: bytes.into(), storable_bytes, ..State::default() }.into(),
+            state: State { free_bytes, unspent_bytes, storable_bytes, ..State::default() }.into(),
         })
+    }
+
+    fn lend_to(self: &Arc<Self>, own_bytes: u64, wanted_bytes: u64) -> Arc<Allowance> {
+        self.state.lock().wanted_bytes = wanted_bytes;
+        Allowance::with_lender(own_bytes, self.clone())
+    }
+
+    /// Says what all visits that the host has now need at least.
+    pub fn promise(&self, bytes: u64) {
+        self.state.lock().promised_bytes = bytes;
+    }
+
+    /// Whether its loans leave room for another visit of so many `bytes`.
+    pub fn can_promise(&self, bytes: u64) -> bool {
+        self.state.lock().can_spend(bytes)
+    }
+
+    /// The token chunks whose postponed gradients it has lent memory to.
+    pub fn lent_chunks(&self) -> f64 {
+        let state = self.state.lock();
+        (POSTPONED_CHUNKS as u64 * state.lent_bytes) as f64 / state.wanted_bytes.max(1) as f64
     }
 
     /// A frugal host keeps nothing, since the cross-check may need its memory.
@@ -77,7 +122,9 @@ impl Spare {
     /// Makes room for a token chunk that needs `least_bytes`, and `stored_bytes` more unless it recomputes.
     pub fn hold(self: &Arc<Self>, [least_bytes, stored_bytes]: [u64; 2]) -> Held {
         let (mut state, mut dropped) = (self.state.lock(), Vec::new());
-        let stored_bytes = Some(stored_bytes).filter(|&it| it <= state.storable_bytes && !state.is_frugal);
+        let stored_bytes = Some(stored_bytes)
+            .filter(|&it| it <= state.storable_bytes && state.can_spend(it) && !state.is_frugal);
+        state.unspent_bytes -= i128::from(stored_bytes.unwrap_or(0));
         state.storable_bytes -= stored_bytes.unwrap_or(0);
         state.free_bytes -= i128::from(least_bytes + stored_bytes.unwrap_or(0));
         // The newest would have had their room the longest.
@@ -110,6 +157,29 @@ impl Spare {
     }
 }
 
+impl Lender for Spare {
+    fn lend(&self, bytes: u64) -> bool {
+        let state = &mut *self.state.lock();
+        let unused_bytes = state.free_bytes.min(state.unspent_bytes - i128::from(state.promised_bytes));
+        let lends = !state.is_frugal
+            && unused_bytes >= (bytes + state.wanted_bytes).into()
+            && state.lent_bytes + bytes <= LENT_ALLOWANCES_MAX * state.wanted_bytes;
+        if lends {
+            state.lent_bytes += bytes;
+            state.free_bytes -= i128::from(bytes);
+            state.unspent_bytes -= i128::from(bytes);
+        }
+        lends
+    }
+
+    fn take_back(&self, bytes: u64) {
+        let state = &mut *self.state.lock();
+        state.lent_bytes -= bytes;
+        state.free_bytes += i128::from(bytes);
+        state.unspent_bytes += i128::from(bytes);
+    }
+}
+
 impl Held {
     /// Whether there is no room for all of the chunk's activations.
     pub fn must_recompute(&self) -> bool {
@@ -121,6 +191,7 @@ impl Drop for Held {
     fn drop(&mut self) {
         let (mut state, stored_bytes) = (self.spare.state.lock(), self.stored_bytes.unwrap_or(0));
         state.storable_bytes += stored_bytes;
+        state.unspent_bytes += i128::from(stored_bytes);
         state.free_bytes += i128::from(self.least_bytes + stored_bytes);
     }
 }
@@ -145,6 +216,34 @@ impl Drop for Kept {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn postponed_gradients_borrow_only_what_no_visit_needs_and_leave_room_for_fewer() {
+        let spare = Spare::with(100, 20);
+        let allowance = spare.lend_to(5, 10);
+        let postpone = |bytes| {
+            let mut claim = None;
+            let keep = |it| {
+                claim = Some(it);
+                Vec::new()
+            };
+            let work = |unit: &mut trimtab_model::UnitGradient| unit.try_postpone(|| bytes, keep);
+            trimtab_model::UnitGradient::postponing(&[], 0, Default::default(), &allowance, work);
+            claim
+        };
+        spare.promise(60);
+        let claims = [5, 31, 30, 1].map(postpone);
+        assert_eq!(claims.each_ref().map(Option::is_some), [true, false, true, false]);
+        assert!(spare.can_promise(10) && !spare.can_promise(11));
+        assert_eq!([11, 10].map(|stored| spare.hold([20, stored]).must_recompute()), [true, false]);
+        assert!(spare.keep(71, || Arc::new([])).is_none());
+        drop(claims);
+        spare.promise(0);
+        assert_eq!((spare.free_bytes(), allowance.left_bytes()), (100, 5));
+        assert!(postpone(41).is_none() && postpone(40).is_some());
+        spare.set_frugal(true);
+        assert!(postpone(6).is_none());
+    }
 
     #[test]
     fn token_chunks_take_the_room_of_the_newest_kept_values_and_recompute_beyond_their_own_part() {

@@ -81,3 +81,4 @@
 | [WD1](wd1-a-repeated-fork-undoes-changes.md) | A repeated fork undid its owner's settings. |
 | [WD2](wd2-a-sweep-with-moved-data.md) | A repeated sweep did not give moved data to changed members. |
 | [Listed twice](one-fault-listed-twice.md) | With `save.every` above 1, the dashboard listed one fault twice. |
+| [Plain HTTP](a-token-in-plain-http.md) | `curl` sent its token to whoever took the port of a stopped server. |

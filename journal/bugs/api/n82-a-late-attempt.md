@@ -9,7 +9,9 @@ A case in `audit/known_issues/`, which the tests below have replaced, did the sa
 
 **Fix.** Each attempt carries a sequencer, as in Chubby: the leader's term, and a number that rises within it. The client gets it before it sends the attempt, so whatever is sent after that attempt was given up has a later one.
 The leader remembers the newest for each job's state, job file, host and user, and refuses an older one under the lock under which the order would take effect. It refuses every sequencer of another term.
-Nothing is stored, so a store that goes back cannot mislead it. For a client that sends none, the first server adds one. [The API](../../../docs/reference/api.md#late-attempts) has the rules.
+Nothing is stored, so a store that goes back cannot mislead it. For a client that sends none, the first server adds one. [The API](../../../docs/reference/api.md#late-attempts) has the rules for clients.
+Another user's order counts only against an attempt that is over a second old. If it overtakes an administrator's, other users' orders on that thing get 503 until the administrator has repeated it, or for 10 s, so nobody can starve a `cancel`.
+Submitting, renaming or deleting a job counts as an order on each job that a name comes to mean by it.
 
 A job's version would not have served as the condition. An order that changes nothing does not raise it, a store that went back can use it again, and hosts and users have none.
 

@@ -10,6 +10,6 @@
 
 **Cost.** One read in each update. A job with an index of `14289529` takes twice the space from its next step until prunes have removed that index. Steps that `1e2aad9c` added to such a job have no spares until it is archived again, and releases before `14289529` read no claim.
 
-**Claims and spares are no longer written since 0.2.0.** They served only a server that was three releases old and still running, which the changelog had always ruled out. Such a server can
-again remove the files of a job with the same id, and the changelog says to stop it first. Stored spares are still read, since one may be a file's only copy, and a prune removes those whose
-files are in place. The test is now `the_spares_of_earlier_releases_are_read_and_pruned_once_their_files_are_back`.
+**We removed claims and spares for a while.** They served only a server that was three releases old and still running, which the changelog had always ruled out. Such a server could
+again remove the files of a job with the same id, and an independent tester's run of the case lost them once more.
+They are back. We had taken them for code that only keeps an old program running, but what they protect is this release's own data, and a line in the changelog is no fix for lost data. They take 36 lines.

@@ -26,3 +26,5 @@ planner, schedule and spill plan, for fixed and random jobs on every number of e
 
 **Cost.** A job with few expert chunks for its hosts may run in fewer groups and borrow more weights, and single steps of it are still uneven. That time was not measured.
 `balance.spill = false` no longer gives a baseline with uneven hosts, such as `sign` in `bench/time_to_loss.py`.
+
+`bench/time_to_loss.py` has since been deleted. Commit `4a595146` still has it.

@@ -88,3 +88,4 @@
 | [OU3 to OU8](ou3-ou8-conversations-trained-wrongly.md) | Conversations lost text, got a second generation prompt, or ignored the keys of other trainers. |
 | [OU11 to OU14](ou11-ou14-files-that-are-not-the-corpus.md) | Test splits, masks, backups and raw JSON were trained on. |
 | [More of both](more-keys-masks-and-splits.md) | A `context`, a rejected example, a mask in an array and `split=test` were not heeded. |
+| [Other names](masks-lists-and-copies-under-other-names.md) | Masks beside a text or under other keys were dropped, and a second download was read. |

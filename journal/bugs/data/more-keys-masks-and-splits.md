@@ -1,6 +1,6 @@
 # More keys, masks and splits were trained on wrongly
 
-**Found by** [an independent test](../../../audit/reports/data-and-exports.md) of the fixes for [conversations](ou3-ou8-conversations-trained-wrongly.md) and [files](ou11-ou14-files-that-are-not-the-corpus.md), made by a model.
+**Found by** an independent test (`git show 4a595146:audit/reports/data-and-exports.md`) of the fixes for [conversations](ou3-ou8-conversations-trained-wrongly.md) and [files](ou11-ou14-files-that-are-not-the-corpus.md), made by a model.
 
 **How it showed.** `data prepare` ended with status 0 in each of these cases.
 

@@ -23,6 +23,14 @@ These ran once, with the interpreter called directly:
 The remaining cases are errors in Python. Four of those were rendered here: two sums that start with a text, which are now refused, and two flags beyond 32 bits.
 On two conversations each, the published templates give the same tokens and masks as under `27ee6b40`, wherever that accepted them. The case, the `repr` and the white space of each of 85,250 characters, and the text of 100,000 floats, were the same or refused.
 
-**Cost.** We keep about 2,700 lines in place of a library and 400 lines that corrected it. What [docs/guide/data.md](../../../docs/guide/data.md) lists is refused, though minijinja rendered much of it rightly; none of those 256 templates needs it.
+**Cost.** We keep about 2,700 lines in place of a library and 400 lines that corrected it. What the list below has is refused, though minijinja rendered much of it rightly; none of those 256 templates needs it.
 Preparing 10,000 conversations with tools and Qwen3's template took 16 s of CPU in place of 14 to 15, in two runs of a development build on a busy machine.
 A conversation that was rendered wrongly gets other tokens, so its data set should be prepared again.
+
+**What is not rendered.**
+
+- `call`, `include`, `import`, `extends`, `block`, `autoescape`, recursive loops, and a `generation` block whose text is stored or filtered;
+- rare filters and methods, such as `groupby`, `batch`, `truncate`, `wordwrap`, `pprint` and `zfill`, and most widths and alignments in formats;
+- a method, a generator or a namespace as text, and a second use of the result of `map` or `select` without `list`;
+- a value of over 256 MiB, or one that is nested more than 256 deep;
+- the case of a character that is newer than Unicode 14, or a printed list or map that holds one, since versions of Python differ in those. `tojson` takes any character.

@@ -1,6 +1,6 @@
 # An export lost its base's further chat templates
 
-**Found by** [an independent test](../../../audit/reports/data-and-exports.md), made by a model.
+**Found by** an independent test (`git show 4a595146:audit/reports/data-and-exports.md`), made by a model.
 
 **How it showed.** A base had the templates `default`, `tool_use` and `rag`, as Cohere's models have, and its export had only the first two. transformers takes a name that it does not know for a template's source, so it gives no error.
 

@@ -1,6 +1,6 @@
 # K13: the documents contradicted each other, and called broken promises held
 
-**How it showed.** [The frozen list](../../../audit/promises-at-4fcd48e.md#contradictions) has eleven such places. `docs/reference/promises.md` said "Held" of promises that a review then broke, had no verdict for many others, and described seed 1009062 wrongly.
+**How it showed.** The frozen list (`git show 4a595146:audit/promises-at-4fcd48e.md`) has eleven such places. `docs/reference/promises.md` said "Held" of promises that a review then broke, had no verdict for many others, and described seed 1009062 wrongly.
 
 **Cause.** Where the system fell short, a page had been given an exception, and the promise had been left as it was elsewhere.
 

@@ -58,3 +58,5 @@ The first seed's gain over the added bias is probably chance, since the second h
 **Tests.** `test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers`, `test_routers_that_cannot_absorb_are_steered_only_with_consent` and `a_busy_expert_is_lowered_for_its_own_tokens_even_if_they_point_away_from_the_mean`.
 
 **Cost.** One more copy of each layer's input from the worker to its host, which was not timed. Jobs whose routers cannot absorb need the key.
+
+`bench/absorb_own_input.py` has since been deleted. Commit `4a595146` still has it.

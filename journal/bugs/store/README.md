@@ -87,3 +87,4 @@
 | [WD4](wd4-a-namesake-after-a-pause.md) | A refused namesake took a paused host's place. |
 | [A thawed leader](a-thawed-leader-read-its-successors-revisions.md) | After a rollback of the store, it showed an older step than its successor had. |
 | [No id](a-view-from-before-a-loss-was-found.md) | A leader confirmed a view that it had just found to be old. |
+| [A lost majority](forgetting-a-majority-in-one-command.md) | `drain --forget` with two hosts waited for the first, and never named the second. |

@@ -1,6 +1,6 @@
 # The `rules` in the report of an earlier job did not repeat it
 
-**Found by** [an independent test](../../../audit/reports/data-and-exports.md), made by a model.
+**Found by** an independent test (`git show 4a595146:audit/reports/data-and-exports.md`), made by a model.
 
 **How it showed.** The manual says to repeat a job by giving a new one the `rules` of its report. For 12 of 14 jobs of `79db17ff`, that gave other digests.
 

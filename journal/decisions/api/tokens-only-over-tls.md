@@ -15,6 +15,6 @@ A server without a certificate derives one from the pool's secret. Otherwise an 
 
 **Cost.** One more request and a TLS handshake for each command with a plain URL, which was not timed. That request counts toward the strangers' share of the server's time.
 
-**What remains.** `curl` on the plain URL, and [opening it](../../bugs/api/e25-a-browser-sends-its-token.md) in a browser. Nothing on the server's side can protect those.
+**What remains.** [Opening the plain URL](../../bugs/api/e25-a-browser-sends-its-token.md) in a browser. For `curl`, the first two options [were built later](../../bugs/api/a-token-in-plain-http.md).
 
 **Test.** `whoever_takes_the_port_of_a_server_is_sent_no_token`, and `a_request_that_is_held_up_between_a_standby_and_the_leader_shows_no_token_and_undoes_no_later_one`.

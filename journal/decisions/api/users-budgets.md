@@ -21,6 +21,28 @@ server's threads gave it away on a machine with 32 cores. Each check now has fou
 
 We wanted to send every `verify` to an idle host, as for PyTorch jobs. But a busy pool has none, so at first the server started a child. That made every server need the training code. Now a busy host lends one thread, and the memory that its job leaves; see [the coordinator](../project/coordinator-state.md#recomputing).
 
+## The budgets
+
+Requests run on one thread, which commits no steps. Each user gets at most half of its time, and so do all callers without a valid token
+together. Beyond that, their requests wait in order. Only the leader can check a user's token, so another server counts all that it forwards as one caller's,
+apart from those of `admin`.
+
+Each user also has a budget of their own for costly requests, which run on threads of a lower priority than those that commit steps. A request whose
+data is on a hung mount keeps its turn until the mount answers, and delays only that user's later requests.
+
+| Requests | At once, for each user | Beyond that |
+|---|---|---|
+| Requests with a body | 32 | They wait, and their bodies are not read yet. |
+| Submissions, estimates and the checks of a fork | 4 | They wait. |
+| Orders: `pause`, `resume`, `cancel`, `delete` and the queueing of a submission | 8 | They wait. |
+| Reads of a log | 4 | They wait. |
+| Reports | 4 | They wait. |
+| Pages of steps that are old or not in the leader's memory, of drops and of the timeline | 4, and 16 for all users together | They wait. |
+| Exports | 4 | 429 |
+| `verify`, `fork` and the archive, also for a deletion | 2 | 429 |
+
+The server remembers a user's last 64 tickets, each for 30 s after it was last sent. It recomputes one step at a time for each user's jobs.
+
 ## What is refused
 
 A step may have 65,536 microbatches and 16,384 partitions, which is 64 and 128 times what the target job has. The limits apply to new jobs only, so that saved ones can still be read. They are loose,

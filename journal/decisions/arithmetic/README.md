@@ -21,5 +21,8 @@
 | [one-checksum-and-long-spans](one-checksum-and-long-spans.md) | Factors store weighted sums, second runs compare as they write, and 7 bits can share a scale among 256 values. |
 | [second-runs-without-copies](second-runs-without-copies.md) | A kernel that works in place needs no copy, and rows go in bands. tide, reef and ocean are still slower than without the checks. |
 | [longer-spans](longer-spans.md) | Wide jobs share a scale among 512 values, which the kernel takes in slices. It has the roofline of a layer of abyss. |
+| [tuning-on-zen-5](tuning-on-zen-5.md) | Ten of sixteen sums go by Winograd's form. The tiles are bound by the vector ports, so a layer gains only a few percent. |
+| [narrow-jobs](narrow-jobs.md) | On a Zen 5, padded rows win 1 to 2% for tide and reef. Prefetching and shorter chains win nothing. |
+| [a-longer-study-of-the-rules](a-longer-study-of-the-rules.md) | After 17 million tokens the cheaper rules cost 0.17 ± 0.18% of held-out loss. That passes, on weak evidence. |
 | [arm-and-amx](arm-and-amx.md) | Arm has vector code with the same bits, tested under QEMU. AMX has only a design. |
 | [cost-of-muon](cost-of-muon.md) | Muon goes by tiles that threads share, and is now bound by its products. |

@@ -40,3 +40,5 @@ Its error reaches no route, and the weights of an export never pass through it. 
 
 I expected the mean of the words' rows to matter, since it holds 45% of their squares and softmax ignores it. Taking it out gave a divergence of 3.6, and then scaling the columns alike 3.9. The inputs' mean is what matters: without both it was 1.6.
 I also expected exact logits for the likely words to remove nearly all of the error. Nearly a third of it lies in the words below 1/256.
+
+`bench/forward_bytes.py` has since been deleted. Commit `4a595146` still has it.

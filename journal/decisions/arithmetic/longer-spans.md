@@ -113,3 +113,5 @@ A job with `numerics.forward_factors = "int7"`, 8 bits backward and long spans c
 The width now goes in chunks of the longer span.
 
 Causal pieces were multiples of 256 tokens, so a span of the shared experts' weight gradients could lie in two. Their test caught that. Under the rule they are multiples of 512, and abyss can still have eight.
+
+`bench/reference_jobs.py` has since replaced `small_jobs.py` and `abyss_slice.py`. Commit `4a595146` still has both.

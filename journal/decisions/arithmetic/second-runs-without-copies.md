@@ -85,3 +85,5 @@ All gains here are modelled, from tide's profile. tide needs about 25% fewer sam
 
 Even all of them together leave tide slower. What remains is a choice: either the second runs become a sample, or a model this narrow pays for them.
 For reef and ocean with AVX2, the 16-bit kernel is 29% of reef's samples, so `logit_factors` and `forward_factors` are the largest steps left, if a study of loss allows them.
+
+`bench/reference_jobs.py` has since replaced `small_jobs.py` and `abyss_slice.py`. Commit `4a595146` still has both.

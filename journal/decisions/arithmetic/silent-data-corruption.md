@@ -87,7 +87,7 @@ only slower cores. Sampling one unit in 128 would save about 1%, but a bad host 
 thread checking for 2.2 s of a 21 s step while seven waited. Now one token chunk alone does not reach that limit, a host with several threads checks it at once, and the
 samples of expert chunks can pass it. A sample from a step's last microbatches still ends the step with that wait. Removing it took [sending the recording stage by stage](../step/hiding-the-exchange.md#the-cross-check-was-on-the-critical-path), which was built later.
 
-A later build was timed on an idle Zen 3, at `73432c1`. The two builds ran side by side, swapped cores in each round, and had equal digests ([records](../../../bench/records/checks-zen3-73432c1.jsonl)).
+A later build was timed on an idle Zen 3, at `73432c1`. The two builds ran side by side, swapped cores in each round, and had equal digests (records (`checks-zen3-73432c1.jsonl`)).
 
 | Job | Pairs | Goodput lost, with its standard error | Single pairs |
 |---|---|---|---|
@@ -119,3 +119,5 @@ The first test of a single NaN filled a result with `0xff` bytes, and the job en
 had planted one finite error, which a sample usually misses. It now plants the quiet NaN that processors produce.
 
 We expected that no step of a host would be saved after its quarantine. But the step before the finding could be durable and not yet committed, and the next generation adopted it. A finding now fences that step off.
+
+`bench/records/checks-zen3-73432c1.jsonl` has since been deleted. Commit `4a595146` still has it.

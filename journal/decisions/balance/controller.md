@@ -136,3 +136,5 @@ counter, and counted bits in software. Only the disassembly showed it.
 Their published gains are far too low for a learning rate of 0.003: `sign` drops 45% at 0.001 and 7.6% at 0.01. Each
 was tuned on a third job, once for drops, which set its defaults, and once for loss, which is what `steer` is compared with.
 Quantile balancing first shared `steer`'s midway cutoff; it now has the published one, and midway is an option.
+
+`bench/records/gates-and-bands.jsonl`, `bench/records/groups-loss.jsonl` and `bench/records/groups-rerouting.jsonl` have since been deleted. Commit `4a595146` still has them.

@@ -60,3 +60,5 @@ Not tried, and the first thing to try: a larger initial router in trimtab, which
 
 The peers' speeds in [docs/reference/performance.md](../step/performance-of-the-streaming-step.md) were taken before the change. Clipping gives them a little more to do, which was not timed.
 DeepSpeed's drops over tide-8's first 60 steps went from 9.6% to 8.7%.
+
+`bench/loss_study.py` and `bench/records/loss-against-deepspeed.jsonl` have since been deleted. Commit `4a595146` still has them.

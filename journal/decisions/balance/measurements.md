@@ -175,3 +175,4 @@ Replica groups take whole microbatches and spill moves whole expert chunks, so a
 Scores, top-k and steering together took 0.3% of a step with reef. With tide-128, which scores every token against 512 tiny experts, they took 4.5 to 8%
 (`bench/records/machines/streaming-step.jsonl`, at `7a909a0` and `82a801b`). What [`trimtab.torch.steer`](../../../docs/guide/python.md) costs on a GPU is **unmeasured**.
 
+`bench/records/machines/streaming-step.jsonl` has since been deleted. Commit `4a595146` still has it.

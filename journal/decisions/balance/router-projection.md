@@ -95,3 +95,5 @@ With Muon too they reach 1.692 and 1.667. That start costs 1.1% at the default r
 We had expected `long` to keep some of `wide`'s 7% over `e16754d`. It kept none, on the one seed that we ran. On all four seeds, `steer` reaches the second fall later than the rival does.
 Seed 101 made us blame the projection, so we ran seeds 1 and 2 without it. At step 800 their mean was 1.761, against 1.764 with it and 1.726 for the rival. So the projection neither causes the gap nor helps by then.
 We do not know the cause. The rival puts a quarter of its assignments over capacity, so the next thing to try is `steer` with a looser target.
+
+`bench/records/router-variants.jsonl.gz` has since been deleted. Commit `4a595146` still has it.

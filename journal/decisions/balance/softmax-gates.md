@@ -95,3 +95,5 @@ transformers' `Ernie4_5_MoeForCausalLM` has a softmax router with a selection bi
 - **It reports empty tensors for shared experts as unexpected,** where Glm4Moe requires them.
 
 A job that was saved without `model.gate` means sigmoid, and keeps its fingerprint.
+
+`bench/records/gates-and-bands.jsonl` and `bench/records/loss-against-deepspeed.jsonl` have since been deleted. Commit `4a595146` still has them.

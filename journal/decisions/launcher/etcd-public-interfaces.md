@@ -62,7 +62,7 @@ this broke our promise. We now compare the times of everything under `data/` wit
 We allow 5 s rather than 2 because a renewal takes three syncs, and a power cut on slow disks must not need an operator. That figure is a judgement and not a measurement. Where a stalled
 wrapper cannot be told from a restore we distrust the disk, which costs one member a catch-up and most members the recovery command, but no data. Seals are also renewed just before etcd starts, and
 not while a file is backdated by over 5 s, since that would approve a restore under a running member. The seal of version 0.1 has no useful time, so the first start after an upgrade skips both signs.
-[Operations](../../../docs/operations/etcd.md) lists what remains undetected. If such a member outvotes a confirmed write, the hosts notice that the store has gone back.
+A backup remains undetected only if it was taken within about two seconds of the member's end, its `.wal` files were written in place without the marker, and that was done under the running member or within 5 s of the wrapper's death. If such a member outvotes a confirmed write, the hosts notice that the store has gone back.
 
 ## Old files with new dates
 

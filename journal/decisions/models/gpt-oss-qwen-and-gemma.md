@@ -62,6 +62,19 @@ These are the distances of its logits in float32 from those in float64:
 A head that forgets at once outputs its own value times one dot product, and the norm of that is nearly a sign. The random models now have the second form, and the tolerances are as they were. We changed both things together.
 Seeds 2 and 3, which CI does not take, still stray by 5.5e-5 and 2e-4 from themselves.
 
+**The gap of the first models is rounding.** The gentler ones left no gradient compared under a fast decay, the usual epsilon or Gemma's sharp scores, whose `q_norm` had been made smaller too.
+So the first models are back in a test of their own, in which transformers starts each of ten steps from our weights. It computes in float64 throughout, since its own casts to float32 are widened too.
+These are the relative errors of every tensor's gradient in every step, on four seeds. They leave out gradients below 1e-7.
+
+| Family | Our median | That of transformers in float32 | Our worst | Its worst |
+|---|---|---|---|---|
+| Qwen3-Next | 1.6e-6 to 2.5e-6 | 1.5e-6 to 2.7e-6 | 6.5e-5 | 4.5e-5 |
+| Qwen3.5 | 1.2e-6 to 6.8e-6 | 1.1e-6 to 6.0e-6 | 6.8e-4 | 3.4e-4 |
+| Gemma 4 | 2.4e-6 to 4.5e-6 | 2.3e-6 to 4.3e-6 | 1.2e-1 | 5.1e-2 |
+
+Gemma's worst are gradients of about 1e-7, of a `per_expert_scale`. Of Qwen3.5's 1,770 gradients, 10 of ours and 15 of transformers' are off by over 1e-4.
+Our first suspicion was partly right: where `A_log` is our worst tensor, it has 2 to 8 times the error of transformers' in that step. A pass sums it from running differences. That is 4e-7 in absolute terms in the worst case.
+
 The comparisons with transformers use floats. With the default arithmetic, a model 256 wide had these held-out losses after 30 steps from random weights, on one seed. That rules out a gross error, and is no study of loss.
 
 | Family | Default | In f32 |
@@ -83,6 +96,9 @@ And PEFT does not translate names between a whole class and its language model: 
 | Qwen3.6-35B-A3B | 34,660,610,688 | 23.9 GiB |
 | Gemma 4 26B-A4B | 25,233,141,790 | 23.9 GiB |
 
+**With a folder as `init.path`, none of the three had ended after 40 s on three crowded cores.** A dry run bound the job as `run` does, and so read every weight for the digest. It now reads one value of each tensor, which checks names, shapes and types, and took 0.7 to 1.3 s.
+It no longer finds a value that is not finite, or a tied head that differs from its embedding. A pool's estimate still reads everything, since it promises a submission's checks. `test_real_sizes.py` has the three folders as sparse files.
+
 ## Against transformers
 
 `bench/against_transformers.py --f32 --tokens 4096 --rounds 2`, on one core of a crowded Ice Lake for each family, with the dev profile. The models are 768 wide, with two or four layers. These are seconds a step by the wall clock, and both sides took turns.
@@ -93,4 +109,13 @@ And PEFT does not translate names between a whole class and its language model: 
 | Qwen3.5 | 18.6 and 18.4 | 43.0 and 38.0 | 2.3 and 2.1 |
 | Gemma 4 | 12.2 and 11.3 | 45.5 and 36.1 | 3.7 and 3.2 |
 
-That processor has no instructions for bfloat16, so transformers ran in float32. Where it has them the ratios will be lower, and we did not measure that. Ours has its default arithmetic of integers and a sampled head.
+That processor has no instructions for bfloat16, so transformers ran in float32. Where it has them the ratios will be lower, as the next table shows. Ours has its default arithmetic of integers and a sampled head.
+
+These are on one core of a Zen 5, where transformers has bfloat16, with `--cpu-time` in place of `--f32`. About ten other processes shared each core, so the figures are processor seconds and vary widely. They leave out any wait for the disk.
+
+| Family | Ours | transformers | Ratio |
+|---|---|---|---|
+| gpt-oss | 4.5 and 7.1 | 13.3 and 14.7 | 3.0 and 2.1 |
+| Qwen3.5 | 9.5 and 9.3 | 19.1 and 18.9 | 2.0 and 2.0 |
+| Qwen3-Next, in one round | 10.5 | 18.2 | 1.7 |
+| Gemma 4 | 4.5 and 6.9 | 13.3 and 14.9 | 3.0 and 2.2 |

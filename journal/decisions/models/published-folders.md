@@ -78,8 +78,16 @@ Its 12 to 22 s by the clock, on three cores that tests shared, are well above th
   the new rows, as PEFT's `trainable_token_indices` does, would save 18 bytes for each other weight of those two. It needs chunks and gradients that end within a tensor, and is not built.
 - We guessed that PEFT needs a tied head only once. It raises a `KeyError` without `lm_head.weight`, so the export has both names.
 
+## Evaluating without training
+
+A saved step of 0 means that nothing is saved, in the coordinator, the history and the archive. A result at step 0 would have changed all three, and the formats that they store.
+So `steps = 0` becomes one step that changes nothing, and its record has the held-out losses. The status shows step 1 of 1.
+
+The earlier advice, one step with `optimizer.lr = 0`, had three faults. It computed the job's whole batch, a steered job moved its bias before the evaluation, and a model's own optimizer may have a rate of its own.
+The step now has the default batch and no controller, and skips its update as an outlier would. It keeps its batch if it names the size of a microbatch or a partition. A fork would inherit those keys in silence, so it is refused.
+The tests are `test_zero_steps_only_evaluate` and `test_zero_steps_move_no_weight_whatever_the_optimizers_own_rate`.
+
 ## Not done
 
-- **`steps = 0`.** A saved step of 0 means that nothing is saved, in the coordinator, the history and the archive. One step with `optimizer.lr = 0` gives the same held-out loss, and the refusal says so.
 - **A sweep over `epochs`** has no value in that column of its table, since a bound job has only `steps`.
 - **compressed-tensors' fp8, AWQ, GPTQ and tiktoken files** are refused.

@@ -3,7 +3,7 @@
 This was the page on promises up to `ab8e1761`, and is kept whole. The logs that it cites were in `audit/results/`, and
 `git show ab8e1761:audit/results/repeated-on-COMMIT.txt` gives one. [Today's page](../../../docs/reference/promises.md) has no history.
 
-An auditor who wrote none of the runtime listed [145 promises](../../../audit/promises-at-4fcd48e.md) from the requirements, the README and `docs/` at `4fcd48e`. That list is frozen, and has each promise in full.
+An auditor who wrote none of the runtime listed 145 promises (`git show 4a595146:audit/promises-at-4fcd48e.md`) from the requirements, the README and `docs/` at `4fcd48e`. That list is frozen, and has each promise in full.
 **A review of that commit found over a hundred bugs, many of them in promises that this page had called held.** Most have been fixed, and the rest are the README's [known issues](../../../docs/known-issues.md).
 Other auditors, who wrote none of the fixes, then repeated [the audit](../../../audit/README.md). What the project's own tests show is in [testing.md](../../../docs/internals/testing.md), and is not counted here.
 

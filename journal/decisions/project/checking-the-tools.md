@@ -50,3 +50,5 @@ size would take minutes, so `crates/train/tests/units.rs` pins the units themsel
 
 `bench/suite.sh` takes an hour of 32 cores, so it had only ever been run in parts. `SMALL=1` runs the same commands at a toy size. That showed that the peers' fixed
 port can be taken, which failed a part; they now take any free one. It does not try the parts' running at once, each on its own cores.
+
+`bench/suite.sh` has since been deleted. Commit `4a595146` still has it.

@@ -63,7 +63,9 @@ No test's limit, timing, workload or seed has changed. The tests of Ray took tur
 - On `958b2e00`, the step `known` failed, since a new line of the known issues named no expected failure. That limit now stands in the issue on slow recoveries, which has one.
 - On `958b2e00`, `a_sweep_is_trimmed_by_the_pool_and_cancelled_with_one_command` also failed. The diverged run was cancelled, but the one with a tiny rate was not within 240 s, and the log shows no fault.
   A run can fall behind only those that have come as far, as the guide says. That run had a step's lead at the change of leader, and probably kept ahead of the good one on the crowded cores. The log has no later steps, so this is an inference.
-  If so, the test assumes an order that nothing ensures. **It is not fixed.** It had passed on `2dc8e8fb`, and 22 further runs on a quiet machine did not repeat the failure.
+  If so, the test assumes an order that nothing ensures. It had passed on `2dc8e8fb`, and 22 further runs on a quiet machine did not repeat the failure.
   Either the test must let the good run get ahead, or a run that leads must be judged at the newest step that a rival has reached.
   We tried a form of the test that pauses the bad run while it leads. Only 2 of 30 copies at once had ended after 130 s, where the old form took 22 s, so it was dropped without finding out why.
   A reviewer, a model, agreed that the old test is wrong, and noted that the bad run could overtake again after one pause.
+  **We changed the rule, and left the test as it was,** since a user's hopeless run could escape in the same way. A run that leads in steps now stops if it was behind a rival at that rival's newest step, and its own newest loss still is.
+  The first condition spares a run that only overfits as the rival will, and the second one that has caught up.

@@ -1007,6 +1007,11 @@ No test was deleted, and `test.sh`, the settings of nextest and the earlier gold
 Gemma's smaller `q_norm` gives its scores the size that other families have, but the journal neither mentions it nor has a control for it.
 The gap is that no gradient is compared with transformers under a fast decay, the usual epsilon or Gemma's sharp scores. The control strays by only 2.9e-6 in its first step, so one step of the first models can be compared at the usual tolerance.
 
+`test_every_gradient_of_a_sharp_model_matches_transformers_in_ten_steps` now closes that gap, and **awaits a review by someone else.** It has the first models, and compares logits, the loss and every tensor's gradient in ten steps, each from our weights.
+The tolerance is the usual 1e-4. It gained two allowances after its first runs failed: one rounding of the whole gradient's norm, for gradients that are zero, and 1e-3 for `A_log` and `dt_bias`, where [transformers in float32 misses 1e-4 too](../models/gpt-oss-qwen-and-gemma.md#checking-it).
+From the start it had a third, as `check_step` does: 2e-6 of the earlier first moment's norm, since our gradient is read back from moments in float32.
+The older test stays, and allows 1e-3 for the change of every tensor.
+
 All others are **as strict,** or accepted.
 
 | Test | Change | Reason | Verdict |
@@ -1029,3 +1034,47 @@ All others are **as strict,** or accepted.
 The objection to the checker of loads was settled as proposed, with `an_uneven_layer_shows_although_inherited_rows_fill_it_up`, and the known issue now says that its new case has no test.
 Afterwards `BatchLayout` lost its field `piece_multiple`, which had changed the digest of the test of units. One new test of rules passes that number as an argument now, with the same assertions.
 The other four objections stand: the coarser planted fault, the random jobs' `checks.one_in`, the first two scenes of `outliving.rs`, and the random Qwen and Gemma models.
+
+Three of those have since been met. Only their author has run these changes, and nobody else has checked them.
+
+| Objection | What was added, beside the unchanged test |
+|---|---|
+| The coarser planted fault | `lists_are_refused_if_any_one_microbatch_is_missing_or_repeated_in_any_one_of_them` takes each microbatch out of each list of `Units::check`, also the tied head's, and repeats it likewise. |
+| `checks.one_in` | Each random job that draws 32 also runs with 16 and the same losses. Its digest is compared, and it does not count among the half that must be spared. |
+| The first two scenes of `outliving.rs` | `the_digests_are_the_same_if_the_pass_ends_first_or_cannot_go_on` has both with their first seeds, victims, phases of 100 ms and 13th backward pass, and compares their digests. |
+
+The load promise's new case now has [its expected failure](../scheduling/outliving-a-host.md#measurements).
+
+## One rig for the recorded loads
+
+The checker moved these parts of `audit/`. No limit, wait, job or order of draws changed, but for the last row.
+
+| What | From | To |
+|---|---|---|
+| `MixedPool`, `LayersPool`, `LargerPool`, `UpgradedPool` and `LargePool` | Five loads | Arguments and fields of `SpotPool` |
+| The options, the recording, `narrow_links`, `submit` and the upgrade of a node | Seven loads | `spot_pool.py` |
+| The rolling upgrade of `whole_layers.py` | Its own copy | `rolling_upgrade.upgrade` |
+| The pool of `fork_chains.py` | Its own class | The scenarios' `Cluster`, which also has an archive and restarts nothing |
+| The command lines of `local.py`, `power_cuts.py`, `idle_host.py`, `lossy_host.py` and `sick_host.py` | Each script | `testbed.begin` |
+| The printing of verdicts | Seven scripts | `common.report` |
+| The list of scenarios | Imports in `run_scenarios.py` | Their files' names, in the same order |
+| `Bucket` | `scenarios/remainders.py` | `bucket.py` |
+| The archive of `large_states.py` | The file system of etcd | One of its own, of 2 GB. A full archive had killed etcd, which the load took for a pool that gives no answer. |
+
+`corrected_cases.py`, which patched the scripts of a review that are not in the repository, is gone. So are the workload `first`, whose timetable is the first 255 s of `second`'s, the two frozen lists of promises and four reports. `git show 4a595146:audit/FILE` gives each.
+
+## After plain HTTP stopped taking tokens
+
+These changes await a review by someone else. No limit, seed or workload has changed.
+
+| Test | Change | Reason |
+|---|---|---|
+| The end-to-end tests, the Python tests, the fuzzing of the API, and the audit's and the benchmarks' local pools | Their pools are started with `TRIMTAB_ALLOW_PLAIN_HTTP=1`. | They write requests by hand. [The default](../../bugs/api/a-token-in-plain-http.md) has two tests of its own, and the documents' examples run with it. |
+| `curl_sends_no_token_to_whoever_takes_the_port_of_a_server` | It lost its mark. | The fault was fixed. |
+
+## A replaced host's old disk
+
+`overlaps.py --earlier` ended twice with "the hosts do not come back". It had given a replacement the backup of its predecessor, whose folder names another host, and the program rightly refused to start.
+Our first form gave such a host an empty disk. A reviewer, a model, agreed that the load was wrong, and objected that old disks would then fade from a run. So each replacement is now backed up itself, as the reviewer proposed. No limit or draw has changed.
+
+The same reviewer objected that [four scripts](../../bugs/project/four-scripts-under-other-draws.md) pass again only through their earlier draws, and that the fourth has no case that shows it. That objection stands.

@@ -6,7 +6,7 @@ On one core of a Zen 5, PyTorch multiplied `f32` matrices of ocean's sizes at 79
 
 ## Precision
 
-These are tokens a second of compiled expert-parallel PyTorch on 8 cores, in three rounds ([records](../../../bench/records/one-machine-zen5-92679a7.jsonl)).
+These are tokens a second of compiled expert-parallel PyTorch on 8 cores, in three rounds (records (`one-machine-zen5-92679a7.jsonl`)).
 
 | Option | tide-8 on Zen 5 | reef on Zen 5 | On Zen 3 |
 |---|---|---|---|
@@ -18,7 +18,7 @@ So `bench/against_peers.sh` takes bfloat16 where the processor has instructions 
 ## The layout on ocean
 
 ocean's shape has two layers here. `e16754d` with its saves in memory, and DDP with all experts in each rank, each took over half of the machine's 128 GB.
-We estimated that three layers would leave no margin, and did not try them. Each line is one timed step on 32 cores of a Zen 3 ([records](../../../bench/records/peers-settings-zen3.jsonl)).
+We estimated that three layers would leave no margin, and did not try them. Each line is one timed step on 32 cores of a Zen 3 (records (`peers-settings-zen3.jsonl`)).
 
 | Peer | Ranks and threads | Microbatch | Goodput | Verdict |
 |---|---|---|---|---|
@@ -41,7 +41,7 @@ The PyTorch peers are given a perfect balance for free, and no peer saves anythi
 
 ## The figures before
 
-These three rounds are of `dc63de9`, on a busy Zen 3. "Before" is `ea8e7e9`. The peers computed in `f32`, and DeepSpeed's drops counted against it ([records](../../../bench/records/one-machine-zen3-dc63de9.jsonl)).
+These three rounds are of `dc63de9`, on a busy Zen 3. "Before" is `ea8e7e9`. The peers computed in `f32`, and DeepSpeed's drops counted against it (records (`one-machine-zen3-dc63de9.jsonl`)).
 
 | Tokens/s | Round 1 | Round 2 | Round 3 | Worst round | Target |
 |---|---|---|---|---|---|
@@ -56,4 +56,6 @@ These three rounds are of `dc63de9`, on a busy Zen 3. "Before" is `ea8e7e9`. The
 | tide-16 as one host of 16 threads | 372,000 | 464,000 | 450,000 | 1.21x | 0.9x: met |
 | The same as 16 hosts | 307,000 | 319,000 | 336,000 | | |
 
-Merging the crates did not slow tide-8: `f4e595f` took 4 to 14% less time than `a3b4286` in each of six pairs, though it always ran second ([records](../../../bench/records/tide-8-zen3-f4e595f.jsonl)).
+Merging the crates did not slow tide-8: `f4e595f` took 4 to 14% less time than `a3b4286` in each of six pairs, though it always ran second (records (`tide-8-zen3-f4e595f.jsonl`)).
+
+`bench/records/one-machine-zen3-dc63de9.jsonl`, `bench/records/one-machine-zen5-92679a7.jsonl`, `bench/records/peers-settings-zen3.jsonl` and `bench/records/tide-8-zen3-f4e595f.jsonl` have since been deleted. Commit `4a595146` still has them.

@@ -59,7 +59,7 @@ Each host compares them with what it builds. The user also gets a traceback from
 
 `python/tests/same_digests.py` trains each of the seven families and the hand-written example with dropout and drops. It runs each on 1 host of 4 threads, 3 hosts of 2 and
 8 hosts of 1, and kills two hosts and two workers at random moments in each run. In all 24 runs, every saved step had the digest, the loss and the held-out loss of an undisturbed run on one thread
-([records](../../../bench/records/pytorch-engine-digests.jsonl)). All runs dropped assignments, and those on 3 hosts also spilled.
+(records (`pytorch-engine-digests.jsonl`)). All runs dropped assignments, and those on 3 hosts also spilled.
 
 ## Speed
 
@@ -83,7 +83,7 @@ We have no clean timing of `torch.compile` for this model. In one run on a busy 
 
 ## Against DDP
 
-The aim was 0.9x of the same class under DDP, in the worst of three rounds. We [reached 0.84x](../../../bench/records/pytorch-engine-against-ddp.jsonl), from 0.75x. [A later entry](pytorch-engine-speed.md) goes on from there.
+The aim was 0.9x of the same class under DDP, in the worst of three rounds. We reached 0.84x (`pytorch-engine-against-ddp.jsonl`), from 0.75x. [A later entry](pytorch-engine-speed.md) goes on from there.
 
 | Change | Effect on Zen 3 |
 |---|---|
@@ -104,3 +104,5 @@ What remains, as shares of a step:
 | The last step's evaluation | 1.5% | It falls within our timed steps. |
 
 We would next let an expert's backward pass prefer the worker that ran its forward pass, and keep the activations there.
+
+`bench/records/pytorch-engine-against-ddp.jsonl` and `bench/records/pytorch-engine-digests.jsonl` have since been deleted. Commit `4a595146` still has them.

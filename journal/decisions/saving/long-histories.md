@@ -2,7 +2,7 @@
 
 **The problem.** Training and recovery did not slow down with age, but all of a job's records went to the same two hosts as JSON. On six disks of 400 MiB a job failed for good at step 5,830, while four of them were empty.
 Two million steps of 512 experts would have put 100 GB on each of two hosts, where `--dry-run` promised 307 MiB. `Job.wait()` would have needed 260 GB, and the dashboard nine minutes.
-[The guide](../../../docs/guide/history.md) describes what we built. The runs below are in [`long-histories.jsonl`](../../../bench/records/long-histories.jsonl).
+[The guide](../../../docs/operations/monitoring.md#the-history) describes what we built. The runs below are in `long-histories.jsonl`.
 
 All but one were made on 22 cores that other work kept at a load average of 80 or more, so the times are pessimistic.
 
@@ -99,3 +99,5 @@ used, and larger history files bring new sizes. We did not run the old version a
 
 From step 2,000 to step 20,000, every host's median over each 2,000 steps stayed within 5% of its first. Memory is not flat from one minute to the next. Rank 0 takes about 50 MB more when it seals,
 which is every 1,800 steps, and keeps that for up to 256 steps. Its peak was 189 MB. The others now and then take 30 MB more for as long, and we did not look for the cause.
+
+`bench/records/long-histories.jsonl` has since been deleted. Commit `4a595146` still has it.

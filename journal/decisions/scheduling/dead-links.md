@@ -56,7 +56,7 @@ came back at a rank that did not need the link. In the simulator (`crates/chaos/
 | Three hosts return unable to reach two others; the next 90 s | 14.0 and 25.0 s | none |
 | Six links die at once; the next 120 s | 14.1, 16.9, 8.6, 8.8 and 11.3 s | 10.5 s |
 
-Three more runs were made after the training step had been rewritten ([records](../../../bench/records/dead-links.jsonl)). The 32 cores were shared with compilers, at a load of 110 to 180,
+Three more runs were made after the training step had been rewritten (records (`dead-links.jsonl`)). The 32 cores were shared with compilers, at a load of 110 to 180,
 so the median step took 0.6 to 1.4 s.
 
 | Longest wait for a saved step | Run 1 | Run 2 | Run 3 | Limit |
@@ -113,3 +113,5 @@ would, but it would also end steps that are slow for good reasons, so it was not
 - A probe is a handshake. A link that passes small packets and drops large ones is found only in use, and then its two ends take turns at being left out, as before.
 - A host that is left out is idle, even if another job would not need its dead links.
 - A new leader does not inherit the dead links. A running job is safe, since hosts are probed before they join it, but a job that starts may meet one, once.
+
+`bench/records/dead-links.jsonl` has since been deleted. Commit `4a595146` still has it.

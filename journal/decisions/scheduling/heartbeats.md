@@ -36,7 +36,7 @@ Nothing rode on heartbeats: hung disks and computations are reports, and edition
 ## Measured
 
 [`bench/pool/heartbeats.py`](../../../bench/pool/heartbeats.py): idle hosts as processes on 4 cores of a shared machine, with etcd and the default silence.
-Rates are of one minute, and times the range of three tries ([records](../../../bench/records/heartbeats.jsonl)). Each cell is before → after.
+Rates are of one minute, and times the range of three tries (records (`heartbeats.jsonl`)). Each cell is before → after.
 
 | Hosts | Heartbeats a second at the leader | All its messages | Its share of a core | A frozen host is down | A frozen leader's successor has every host |
 |---|---|---|---|---|---|
@@ -59,3 +59,5 @@ find the ward vouched for. Rounding those times to an eighth of a second made th
 - **A leader that stalls for 2 s** is beaten at directly by everyone until it answers: the old load, when it can least use it.
 - The sentries' beats still hold some ten bytes for each ward, and **the keeper's survey** still asks every host every 10 s: about 110 of the 303 messages.
   It also keeps the leader's paths warm, so I left it.
+
+`bench/records/heartbeats.jsonl` has since been deleted. Commit `4a595146` still has it.

@@ -67,7 +67,18 @@ No step began again. The machine got faster during the second run, so only the f
 cores that the others leave. These figures show only the work that is wasted, and the machines above show the rest. The busiest host of a single step had up to 1.51 times the mean load.
 
 **In the simulator,** `trimtab-chaos sim --losses-in-steps` ran 140 fresh seeds, 40 of them on an early build, where 5,000 were wanted. None had a wrong digest, a lost file or a hang. In them 136 passes were finished from their shares, and 299 ran again in part.
-Seed 5013 broke the load promise, with 1.56 for one host. We did not trace it, and suspect a host that left just after a step with a loss.
+Seed 5013 broke the load promise, with 1.56 for one host. Its log shows that this host was in one saved step only, whose pass had lost one of six hosts. It was the host's sum that failed, so the doubt about [`equal_holders`](../step/causal-pieces.md#what-remains) is another matter.
+
+**So the system is wrong, by the measure that we chose,** which holds a host to the means of its own steps. Against the means of the whole window it would pass, but that would be a weaker check.
+A cure must either compute the step again or leave the short layer's last replicas idle, and both cost more than the promise is worth here. `a_host_that_leaves_right_after_it_has_made_up_for_a_lost_one_was_level` shows it with 1.46, as an expected failure.
+
+**584 further seeds** ran on `0384014b`, from 610000, 620000, 630000 and 640000 on. The last 132 also had `--spot --gradient-log`. None had a wrong digest, a lost file, a hang or a late recovery. In them 554 passes were finished from their shares, and 1,185 ran again in part.
+**14 broke the load promise,** and we read the records of each.
+
+| Seeds | What the records show | Verdict |
+|---|---|---|
+| 620058, 620147, 630095, 630098, 640077 and 640131 | A host was in one to four saved steps, and had 1.30 to 1.84 times their mean. | It is the short stay again. |
+| 610008, 610044, 620007, 630107, 640008, 640021, 640053 and 640056 | The job fell to two or three hosts for one or two steps, in which each host had rows in both layers. `equal_holders` judges single layers only in such steps, so its window is just those, and it found 1.33 to 1.66. Over its 18 to 24 steps, the same host had at most 1.22 in all layers together. | The check seems wrong, since the promise is about a window. It is **unchanged, and these seeds still fail.** Counting the other steps as level would weaken it. An equally strict one needs records that say whether a step was dealt. |
 
 ## What went wrong
 

@@ -15,7 +15,8 @@
 | [hiding-the-exchange](hiding-the-exchange.md) | Tasks that other hosts wait for preempt the long dense stages. |
 | [sharing-a-token-chunk](sharing-a-token-chunk.md) | Idle threads take pieces of a task's loops, and every sum keeps its order. |
 | [postponed-gradients](postponed-gradients.md) | In a pipeline, the gradients of weights wait for idle threads. |
-| [causal-pieces](causal-pieces.md) | The engine can take a sequence in pieces with the same bits. The step's part gains 3% in virtual time, and is a patch. |
+| [causal-pieces](causal-pieces.md) | A sequence in pieces gained 3% in virtual time. It was given up, and is kept as two patches. |
+| [filling-the-line](filling-the-line.md) | What each host does once adds up along a line. Postponed gradients borrow unused room, and the window is smaller. |
 | [long-expert-chunks](long-expert-chunks.md) | Large experts get longer chunks in the small steps of new jobs. |
 | [keeping-freed-memory](keeping-freed-memory.md) | A large job keeps freed memory while it is far from its limit. |
 | [idle-time](idle-time.md) | Where cores still idle on separate machines, and which remedies were kept. |

@@ -3,9 +3,10 @@
 **The choice.** A sequence may pass a whole layer in equal pieces, forward in order and backward in reverse, so that the next host begins before this one has ended.
 The weights' gradients are still computed once. The number of pieces is placement and changes no bit, which needs two sums in another order: rule 4096.
 Pieces cost arithmetic, so only a host without a queue uses them. **They gain about 3% of a step in virtual time, where the first study promised 11%.**
-That is too little to show on machines, so they are to be off unless a job sets `parallelism.pieces`.
+That is too little to show on machines, and a visit that is cut costs 9% more arithmetic. **So we gave them up.**
 
-**Only the engine's part and the rule have been merged.** The step's part, that key and the bench are [a patch](causal-pieces.patch), for the reason under [what remains](#what-remains).
+**Only the rule's order of sums is in the code,** since saved jobs follow it. New jobs get it too, as it costs nothing. [One patch](causal-pieces-engine.patch) restores the engine's part.
+[Another](causal-pieces.patch) has the step's part, the key `parallelism.pieces` and the bench. The rest of this entry describes the code with both.
 
 ## The problem
 
@@ -122,7 +123,7 @@ The checker applies it where a record looks as if the layer's hosts were due equ
 The cause must be found and fixed first, and then the whole suite must run, which it has not.
 
 The patch's own tests pass: random pipelines with steering, capacities, adapters, recomputing and samples have one host's digests, also when hosts are lost between two pieces. No test shows that a credit is taken back.
-The planner's estimate knows nothing of pieces. If the patch is given up, `InPieces` should go with it, and rule 4096 should be given to no new job.
+The planner's estimate knows nothing of pieces.
 
 ## What was not built
 

@@ -6,7 +6,7 @@ We suspected that slow hosts were not given little enough work, and planned to l
 ## What we measured
 
 We recorded every host's busy time in every step, with the moments at which its weights arrived, its microbatches ended and its gradients were reduced. This was tide-128's model on
-64 one-core machines, on a day when they were slow ([record](../../../bench/records/machines/noise-64.txt)).
+64 one-core machines, on a day when they were slow (record (`noise-64.txt`)).
 
 - A step took 1.84 s. The mean machine was busy for 1.37 s, of which 0.58 s went to the kernel, the network tunnel and the hypervisor.
 - **The busiest machine of each step was busy for 1.76 s, or 96% of it.** So the pipeline leaves that machine almost no gaps, and the others' idle time is the difference between machines.
@@ -45,7 +45,7 @@ The default stays two, and `parallelism.microbatches_in_flight` sets it.
 ## At 1,000 hosts
 
 The picture differs where eight hosts share a machine. Tokens then stay on it, and its link carries the weights and gradients of a whole replica. In a trace of all 1,000 hosts
-([record](../../../bench/records/machines/critical-path-1000.txt)), weights in transit were 24% of the critical path and gradients 21%. Arithmetic was 39%, and the all-reduce with saving 9%.
+(record (`critical-path-1000.txt`)), weights in transit were 24% of the critical path and gradients 21%. Arithmetic was 39%, and the all-reduce with saving 9%.
 With only two layers, half of the weights are needed before any expert can run, and half of the gradients are complete only at the end.
 
 We then built the obvious remedy (`76ce02c`). Each message of weights is passed on and unpacked as it arrives, and each expert starts without waiting for the rest of its layer. On 16 machines
@@ -67,3 +67,5 @@ The first three of these runs were lost, because `submit` got no answer until th
 - We took the idle time for a fault of the schedule. It is mostly the noise of shared machines, and the busiest host has none to spare.
 - We expected the kernel's time to follow the bytes. It fell by about half as much as they did, and a message costs as much as some 50 kB.
 - We meant to calibrate `bench/emulate.py` against these machines. That was not done, and every figure here is from real ones.
+
+`bench/records/machines/noise-64.txt` and `bench/records/machines/critical-path-1000.txt` have since been deleted. Commit `4a595146` still has them.

@@ -21,7 +21,7 @@ in flight are now always consecutive, since otherwise a slow lane could collect 
 
 ## Measurements
 
-These are mean seconds a step on [the rig](../../../bench/README.md#the-rig), with 8 hosts and a build of the dev profile. Each row is one run, in which the number of lanes changed from step to step.
+These are mean seconds a step on the rig (`bench/rig.py`, which commit `4a595146` still has), with 8 hosts and a build of the dev profile. Each row is one run, in which the number of lanes changed from step to step.
 
 | Job | A message with one lane | In flight | Steps each | 1 lane | 2 | 4 | 8 |
 |---|---|---|---|---|---|---|---|

@@ -4,7 +4,7 @@
 
 ## The problem
 
-On machines of one core and 4 GB, ocean has memory for only two or three microbatches in flight. A trace of [the rig](../../../bench/README.md#the-rig) like ocean-128 showed four rounds in each step, in which two microbatches went forward
+On machines of one core and 4 GB, ocean has memory for only two or three microbatches in flight. A trace of the rig (`bench/rig.py`, which commit `4a595146` still has) like ocean-128 showed four rounds in each step, in which two microbatches went forward
 together and came back together. During the forward passes all eight hosts were mostly idle, since each layer waits about ten times for whichever host is slow at that moment.
 
 [A model](where-ocean-waits.md) had promised 15% from four in flight, which do not fit. But a microbatch fills its place only at the head. Over its life it holds half of its activations on average.

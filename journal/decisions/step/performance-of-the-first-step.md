@@ -85,7 +85,7 @@ before waves and integer products.
 [below](#since-those-runs) for what could be measured instead.
 
 One-core VMs on shared hardware, whose network runs on that same core. They differ twofold in speed, and from one
-moment to the next. Each row is **one run**; the [records](../../../bench/records/machines) name the commits. Every host has
+moment to the next. Each row is **one run**; the records in `bench/records/machines` at `4a595146` name the commits. Every host has
 32,768 tokens a step, and every step is saved on two machines.
 
 | Machines | Experts | Steps | Step, median (slowest 1%) | Tokens/s a host, at the median | Arithmetic | Moving bytes | Idle | Dropped | Busiest host, worst step |
@@ -194,3 +194,5 @@ Not measured; this is read from the curve above.
 3. **What grows with the hosts in one place.** Heartbeats no longer do. But the leader holds about three open files a host, sends every host the list of all (10,000² entries an
    generation) and chooses their partners in quadratic time, and rank 0 writes a record and a manifest with a line for every host. At 872 the
    leader and etcd were still nearly idle.
+
+`bench/time_to_loss.py`, `bench/records/one-machine-zen5-busy.jsonl`, `bench/records/one-machine-zen5-302c9ba.jsonl`, `bench/records/crowding.jsonl`, `bench/records/zones.jsonl` and `bench/records/machines/delay.jsonl` have since been deleted. Commit `4a595146` still has them.

@@ -237,7 +237,7 @@ The two long runs were of tide-32 on 16 machines of **2 cores**, and not of tide
 
 ## One machine
 
-These are three rounds of `92679a7`, on a Zen 3 VM of 32 cores that ran nothing else ([records](../../../bench/records/one-machine-zen3-92679a7.jsonl)). `bench/against_peers.sh` has each peer's settings.
+These are three rounds of `92679a7`, on a Zen 3 VM of 32 cores that ran nothing else (records (`one-machine-zen3-92679a7.jsonl`)). `bench/against_peers.sh` has each peer's settings.
 The peers train the same shape on the same batches and save nothing. They compute in `f32`, since this processor has no fast bfloat16.
 
 | Tokens/s in rounds 1, 2 and 3 | ocean with 2 layers (0.88B), 32 cores | reef, 8 cores | tide-8, 8 cores |
@@ -264,7 +264,7 @@ The peers train the same shape on the same batches and save nothing. They comput
 
 ### Against bfloat16
 
-The lead is smaller on a Zen 5, where the peers can multiply in bfloat16. These are three rounds of `92679a7`, in turn on the same cores, with saves to memory ([records](../../../bench/records/one-machine-zen5-92679a7.jsonl)).
+The lead is smaller on a Zen 5, where the peers can multiply in bfloat16. These are three rounds of `92679a7`, in turn on the same cores, with saves to memory (records (`one-machine-zen5-92679a7.jsonl`)).
 The machine was busy, with a load average of 35 to 105 on its 32 cores. We ran only these peers there, and did not tune them again.
 
 | Tokens/s in rounds 1, 2 and 3 | ocean with 2 layers, 16 cores as two hosts | reef, 8 cores | tide-8, 8 cores |
@@ -278,7 +278,7 @@ The machine was busy, with a load average of 35 to 105 on its 32 cores. We ran o
 
 ### The checks for corruption
 
-On an idle Zen 3, at `73432c1`, they cost tide-8 1.0% ± 1.4 of its goodput, and ocean with one layer 2.9% ± 1.1. Those are the means and standard errors of ten and six pairs ([records](../../../bench/records/checks-zen3-73432c1.jsonl)).
+On an idle Zen 3, at `73432c1`, they cost tide-8 1.0% ± 1.4 of its goodput, and ocean with one layer 2.9% ± 1.1. Those are the means and standard errors of ten and six pairs (records (`checks-zen3-73432c1.jsonl`)).
 Both are within the target of 3%, but ocean's by less than its error. Earlier builds lost up to 6% on busy machines; [the journal](../arithmetic/silent-data-corruption.md) says where the time goes.
 
 ## The PyTorch engine
@@ -297,7 +297,7 @@ A step has 32,768 tokens on 8 cores, or 16,384 on 2. The contenders took turns o
 The lead in the first row comes from trimtab's choice of matrix kernels on AMD's processors with AVX-512. With equal kernels the two are within the machine's drift of each other.
 A small model stays slower, since every call of an expert has a fixed cost. [The journal](../pytorch/pytorch-engine-speed.md) says where the time goes. The figures below are those of earlier builds, for all of reef's shape (`bench/reef-olmoe.toml`).
 
-In [earlier rounds](../../../bench/records/pytorch-engine-zen3.jsonl), the engine had 0.83 to 1.00 of compiled expert-parallel PyTorch with forced balance, and 0.80 of DeepSpeed-MoE if the 71% that it dropped count as done.
+In earlier rounds (`pytorch-engine-zen3.jsonl`), the engine had 0.83 to 1.00 of compiled expert-parallel PyTorch with forced balance, and 0.80 of DeepSpeed-MoE if the 71% that it dropped count as done.
 
 [The check against plain PyTorch](../../../docs/guide/own-models.md#the-check-against-plain-pytorch) adds 17 to 18 s to this job's start, where 30 s were allowed: a dry run takes 27.7 to 28.2 s, and took 10.3 to 10.6 s at `e16754d`.
 
@@ -321,3 +321,7 @@ One run each, reef at `c3e1c46` and b1 at `7a909a0`, on four hosts of 8 threads,
 With sigmoid gates, tide-8's held-out loss is 0.16% ± 0.11 below that of `ea8e7e9` (mean and standard error of eight paired seeds). With softmax gates
 it is 2.19% ± 0.21 below. [The page on balance](../../../docs/guide/balance.md) compares accuracy with other recipes, and
 [the journal](performance-of-the-first-step.md) keeps the figures of the earlier step.
+
+`bench/records/one-machine-zen5-92679a7.jsonl`, `bench/records/one-machine-zen3-92679a7.jsonl`, `bench/records/checks-zen3-73432c1.jsonl` and `bench/records/pytorch-engine-zen3.jsonl` have since been deleted. Commit `4a595146` still has them.
+
+The manual as it stood at `4a595146` (`docs/reference/performance.md`) has a summary of these figures. By it, saving cost ocean 7 to 19% of a step.

@@ -66,3 +66,5 @@ That is both changes together, and the later build also had [longer expert chunk
 
 We had expected the turn of a step to cost much processor time. Loading and checking weights took about 4 ns a weight each, and the update 23 ns, which for a host of abyss is under 2 s of its eight threads (calculated).
 Its time on machines is therefore probably the network's.
+
+`bench/rig.py` has since been deleted. Commit `4a595146` still has it.

@@ -1,6 +1,6 @@
 # Priorities on the wire
 
-**Problem.** On [the rig](../../../bench/README.md#the-rig) with `--like ocean-16`, `14289529` waited for 28% of a step. A trace put most of that in the forward pass, where the link is full. A routing round's messages
+**Problem.** On the rig (`bench/rig.py`, which commit `4a595146` still has) with `--like ocean-16`, `14289529` waited for 28% of a step. A trace put most of that in the forward pass, where the link is full. A routing round's messages
 took 2 ms at the median but 49 ms at the 90th percentile, and each round waits twice for the slowest of them. They stood behind tokens in three queues: the link's outbox, the socket's buffer and the network.
 
 But for `14289529`, the figures here are from builds of the dev profile. They ran on a machine whose other cores had a load of 30 to 190. The same arithmetic took from 2.7 to 4.1 s, so shares are more telling than seconds.

@@ -2,7 +2,7 @@
 
 **The problem.** On loopback a step is nearly all arithmetic. On one-core VMs it is a fifth arithmetic. Every figure
 here is the median step of one run of 14 to 160 steps, on machines whose runs differ by about a tenth for no reason, so
-only large differences mean anything. The runs are in `bench/records/machines/`.
+only large differences mean anything. The runs are in `bench/records/machines/` at `4a595146`.
 
 ## First guess: bytes
 

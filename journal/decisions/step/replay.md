@@ -96,6 +96,26 @@ What ships counts no such replays, and raises the limit by a quarter, so that a 
 - A host that had sealed its share waited for a link that was still being opened to one that had left. Two of the random jobs hung in that way, since meshes inside a process have no timeouts.
 - We first planned to change owners inside the generation, with holes in the collectives. Letting the next generation finish the step needs neither, and also covers a loss during the reduction.
 
+## Relieving the short layer
+
+This was designed on paper, and **nothing of it was built or measured.** By the table above, the five sudden losses on 128 hosts cost 65 s, of which 37 are work that runs again. So relief could gain about 28 s a loss there, and more on a short line.
+
+| Who takes the layer up | Verdict |
+|---|---|
+| A neighbour, within the pass | It has links and a rank. But it needs 5.2 GB for weights and sums, and the fullest machine had 27 of its 32 in use by activations that it cannot drop. |
+| A newcomer, within the pass | It has the memory, but a pass's ranks are fixed in its mesh, its owners' trees, its ring of checks and its accounts. A replacement also arrives minutes after the loss. |
+| A newcomer, in a second pass beside the first | The replays need the whole line below the short layer, so the two passes would compete for the same room. |
+| **A spare that has a rank from the start** | It seems the simplest. It costs one host in 128 throughout, which is 4 s of a step of 540. |
+
+The spare would be a member that owns chunks and holds no layer. These steps would give it one:
+
+1. On a loss, the steward names the span with the least room left, and a replica of it that sends the spare its working copies. Their checksums travel with every sum, so owners already refuse wrong weights.
+2. The spare fills the span's buckets in `LoadedModel`, which must stay unset until then, and reports that it is ready.
+3. The steward adds it to the ledger's replicas, which widens the window, and tells the hosts of the neighbouring spans. They ask it for bids from then on. Grants keep the lists disjoint as before.
+4. The pass is wound up already, so the spare's sums end in a share and go straight to the owners. No gradient tree changes.
+
+Its samples need a checker, and it serves only the first loss of a step. Its weights would take about 40 s from one replica at the median pair's rate, so it gains little for a loss in a step's last two minutes, which is the dearest.
+
 ## What is missing
 
 - **A newcomer computes only from the next step on.** It would need a place in a running mesh and a layer's weights. Hosts of two layers shift the load along the line instead, and the tables bound what it could gain: the time beyond the extra work.

@@ -77,3 +77,5 @@ freed memory for 60 s. In 44 steps of two waves on the Zen 5 (one run each):
 | 1 s | 254 | 238,000 | 707 |
 
 It is now 3 s, with which 60 steps of three waves, on AVX2, peaked at 282 MB. The other price is paid by a thousand processes on one machine: see [crowding.md](crowding.md).
+
+`bench/records/machines/waves.jsonl` has since been deleted. Commit `4a595146` still has it.

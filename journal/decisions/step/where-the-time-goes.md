@@ -200,3 +200,87 @@ A host sent 12 GB, and the fullest machine used 27.1 GiB.
 | Waiting | 204 | **The line fills slowly.** The first microbatch needs 70 s to the head and 150 s there and back, although its arithmetic takes about 40 s. The early layers have used up the window after about 50 s, and idle for 60 to 100 s. The drain takes about 80 s. |
 
 The first microbatch's way is the next thing to trace. In a first step it meets cold links, fresh memory and the rest of the weights, so a second step may be much better, but none has been seen at this size.
+
+## A second step
+
+Every figure above at depth is of a first step, with cold links and fresh memory. Does the line fill as slowly in a second one, and does a job with gigabytes on each host outlive the loss of a tenth of its machines?
+The rig has neither the memory nor the links. Fourteen layers on 32 machines answer both, and a batch ramp makes the first step short.
+
+This was `4a595146` on Zen 4 VMs, 20 of them stable, with 1,048,576 tokens in the second step.
+
+- The step took 381 s, and the mean thread was in tasks for 282 s. That is 20 core-seconds for a visit, where one core alone needs 15. The dense stages took as long as the experts.
+- The first microbatch was back after 60 s, against 105 s in the first step. So about two fifths of a first step's slow fill are its own, and probably fresh pages: while memory grew, up to 24% of the time was the kernel's and 17% was stolen.
+- We destroyed three spot machines about 10 s after the commit. The job restarted from the saved step, every expert served after 9.4 s, and all copies were back after 25 s.
+
+## The target's run
+
+No step of 4,194,304 tokens had been saved on 128 machines with whole layers, no pair of old and new had run on the same ones, and a loss had not met a line of 27 layers.
+Is a step twice as fast as that of `79db17ff`, what do one loss and one notice cost it, and does the job outlive a tenth of its machines? Only the target's size answers those.
+
+**The step was 2.11 times as fast: 484 s against 1,020.** Three runs took turns on the same 128 Zen 5 VMs, each once: `600be845` undisturbed, `600be845` with faults, and `79db17ff`. Two machines were replaced by others of their kind before the last.
+A batch ramp gave each job a first step of 524,288 tokens, so the timed step is a second one, from random weights and with no evaluation. The new build had 40 stable and 88 spot hosts, and the old one only stable ones. The mean peaks were 2,581 and 5,095 GFLOP/s.
+
+| The second step | `79db17ff` | `600be845` |
+|---|---|---|
+| From the last gradient's norm to this one's, s | 1,020 | **484** |
+| From commit to commit, s | Not seen | 484 |
+| Tokens/s, and for each machine | 4,110; 32 | **8,660; 68** |
+| The limit of its own formats, s | 235 | 160 |
+| The step over that limit | 4.3 | 3.0 |
+| The first step, s | 334 | 177 |
+| Sent by a host, GB | 67 | 12 |
+| The fullest machine, GiB | 29.2 | 28.7 |
+
+**The margin over 2 is 5%, and one pair cannot resolve that.** The old release ran half an hour later, when 4.2% of the time was stolen, against 2.9%. Its speeds for placing came from a short step, and in its best five minutes it advanced at the pace of a step of 730 s.
+Its step was still not committed about a minute after its norm, when the machines' time ran out. The two builds have other bits, by the new rules. The target's other form, 78 tokens/s a machine, is missed.
+
+| Phase, in seconds | Half of the hosts | 90% | The last | The last in `79db17ff` |
+|---|---|---|---|---|
+| Weights have arrived | 11 | 13 | 13 | 12 |
+| First forward pass | 25 | 35 | 37 | 70 |
+| First backward pass | 61 | 77 | 87 | 172 |
+| Last forward pass | 417 | 431 | 467 | 970 |
+| Last arithmetic | 451 | 465 | 481 | 1,018 |
+| Gradients have arrived | 483 | 483 | 483 | 1,020 |
+
+| Share of the threads' time up to the 90%, % | `600be845` | `79db17ff` |
+|---|---|---|
+| Computing dense stages; experts | 35.5; 34.5 | 20.5; 28.1 |
+| Checking; packing and adding | 1.4; 1.5 | 1.1; 0.5 |
+| Waiting for hidden states or their gradients, with the waits that a sample ended | 18.7 | 2.5 |
+| Waiting for rows, their gradients and spill | None | 38.9 |
+| Waiting for the step's gradients; for its weights | 3.6; 1.9 | 3.1; 0.7 |
+| Some threads are idle while others have tasks | 2.1 | 3.4 |
+
+The new build's cores spent 63.2% in user space, 7.4% in the kernel and 26.5% idle. Its disks were busy for 1.2%. **Arithmetic is about 68% of the whole step, where the aim was 75%.**
+Of the 2.11, about 1.5 is less time in arithmetic, and 1.4 a greater share of it. So the pipeline by itself misses its aim of 1.55.
+
+**Why the last were last.** h10 and h1 hold the first layer, which ends every backward pass, and lost 6 and 14% of their time to neighbours. They ended 12 s after the third. No host was in tasks for more than 83%.
+
+### What the faults cost
+
+The second run was the first one again. About 85 s after the first commit we destroyed one spot machine, and 160 s later gave another a notice of 30 s, and then destroyed it. Both were replaced, but the newcomers had not yet computed when the run ended.
+
+| | Undisturbed | With a loss and a notice |
+|---|---|---|
+| From commit to commit, s | 484 | **552** |
+| Microbatches that ran again, of 1,024 | 0 | 76 |
+| The digest | `f72a34d87ec5` | **The same** |
+
+Every expert served again 10.3 s after the loss, and the copies were back after 9.6 s. The leaver's copies were safe after 4.2 s. The busiest host had 1.43 times the mean load over the two steps, against 1.26 in the first.
+
+**A change costs about 34 s, which gives 93% at the target's 7.7 changes an hour.** That is a calculation from one step with two changes. It leaves out the hand-over to a newcomer, which we did not see, and the step in which the job is a host short.
+A loss of rank 0, or one while the weights travel, costs a restart. So 90% is plausible, and no hour of churn has shown it.
+
+Just after that step's commit we cut off 13 spot machines at once, every seventh. We cut their links and did not destroy them, so that the old release could have the same machines.
+The pass went on with 115 hosts. Every expert served after 15.6 s, and 46 GiB of copies were back after 18.4 s. A minute later we cut off all spot machines. The pool still showed the saved step with a copy of every file, and had repaired 209 of 304 GiB when we stopped it after 35 s. No job was resumed from that state.
+
+### What still stands in the way
+
+| Of the 484 s | Seconds | What would remove it |
+|---|---|---|
+| The limit | 160 | Cheaper formats, or AMX |
+| Tasks beyond the limit | 181 | [At most a tenth](../arithmetic/tuning-on-zen-5.md) is left without a change of bits. The rest is attention, packing, the second runs, and cores that are slower when all eight work. |
+| Waiting | 143 | The weights take 13 s, and filling and draining roughly 50 s of a mean host. The rest lies in the middle, where runs of layers wait behind a host that its neighbours slow down. |
+
+The event model had promised 398 s and the weights' time for this build, so it is still 15% too kind. `--dry-run` said 583 s on a crowded machine of the same kind.

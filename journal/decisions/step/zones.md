@@ -81,3 +81,5 @@ connection; I suspect the latter, but did not find out. Neither holds for 24 hos
 `exchange.district_hosts` above the number of hosts turns districts off without changing a bit, and is the first thing to try if real machines disagree.
 
 I do not expect this alone to bring 872 machines from 32% to 70%. Sixteen rounds a step for steering, and the dense sum, still need every host.
+
+`bench/records/zones.jsonl` has since been deleted. Commit `4a595146` still has it.

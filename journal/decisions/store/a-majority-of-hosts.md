@@ -6,6 +6,12 @@ Both entries called this unfixable, because a majority stalls a pool that has lo
 
 **The rule** is in [the architecture](../../../docs/internals/recovery.md#losing-the-metadata-store). Each revision names its voters, and a change of them is joint, as in Raft.
 
+- A majority is more than half of the voters that the newest revision names, or half with the first by name. A revision needs two disks at least.
+- Every stable host votes, unless it is draining and three others remain. With three failure domains or more, none gets half of the votes.
+- A host is shown as drained only while the present hosts that stay are a majority. If just one stays, it becomes the only voter first.
+- Without a majority, a drain or its end takes effect but is not confirmed. Only `drain --forget` succeeds, and if the store forgets that, the pool waits for the host again.
+- Before a leader shows a job without a later step that nobody has seen, it fences that step in a revision. A store that goes back to that step's commit then has it taken back.
+
 ## Who votes
 
 Only the last two were built.

@@ -59,6 +59,11 @@ const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 const SCRUB_BYTES_PER_S: f64 = 12e6;
 /// The file that names the one which the scrubber has read last, so that it goes on from there after a restart.
 const SCRUB_CURSOR: &str = "_scrubbed";
+/// The file that names damaged ones, a line each, so that a restart before their repair does not hide them for a pass.
+const DAMAGE_NOTE: &str = "_damaged";
+const DAMAGE_NOTE_NAMES_MAX: usize = 1024;
+/// What file systems allow a name, and the end of its line.
+const NAME_BYTES_MAX: u64 = 256;
 /// The cursor is written after about a second of reading.
 const SCRUB_BYTES_PER_CURSOR: u64 = SCRUB_BYTES_PER_S as u64;
 /// What the read of a small file costs, and more than any name takes.
@@ -513,14 +518,19 @@ impl BlobStore {
     /// returns.
     pub async fn scrub(&self) {
         let (mut seen_before, mut unnoted_bytes) = (BTreeSet::new(), 0);
+        let mut noted_damage = String::new();
         loop {
             // Most files are garbage collected within two steps, so only those that are in two listings are
             // read.
+            let is_first_listing = seen_before.is_empty();
             let surveyed = self.survey(move |entries| {
                 let seen = BTreeSet::from_iter(entries.into_iter().map(|entry| entry.name));
                 (Vec::from_iter(seen.intersection(&seen_before).cloned()), seen)
             });
             let (mut old, seen) = surveyed.await.unwrap_or_default();
+            if is_first_listing && seen.contains(DAMAGE_NOTE) {
+                noted_damage = self.check_noted_damage().await;
+            }
             if seen.contains(SCRUB_CURSOR)
                 && let Ok(cursor) = with_timeout(0, self.0.disk.read(SCRUB_CURSOR, 0..PAGE_BYTES)).await
             {
@@ -533,6 +543,7 @@ impl BlobStore {
                     unnoted_bytes += id.bytes.clamp(PAGE_BYTES, SCRUB_BYTES_PER_CURSOR);
                     if unnoted_bytes >= SCRUB_BYTES_PER_CURSOR {
                         unnoted_bytes = 0;
+                        self.note_damage(&mut noted_damage).await;
                         // A cursor that is lost or torn only changes where a pass begins.
                         let _ = with_timeout(0, self.0.disk.write(SCRUB_CURSOR, name.into())).await;
                     }
@@ -542,7 +553,31 @@ impl BlobStore {
                 }
             }
             seen_before = seen;
+            self.note_damage(&mut noted_damage).await;
             sleep(SCRUB_PAUSE).await;
+        }
+    }
+
+    /// Marks again those files of the note that are still damaged, and returns the note.
+    async fn check_noted_damage(&self) -> String {
+        let whole = 0..DAMAGE_NOTE_NAMES_MAX as u64 * NAME_BYTES_MAX;
+        let bytes = with_timeout(0, self.0.disk.read(DAMAGE_NOTE, whole)).await.unwrap_or_default();
+        let note = String::from_utf8_lossy(&bytes).into_owned();
+        for id in note.lines().filter_map(FileId::parse) {
+            let _ = self.check(&id).await;
+        }
+        note
+    }
+
+    /// Writes the note, unless `noted` is up to date.
+    async fn note_damage(&self, noted: &mut String) {
+        let note = String::from_iter(
+            self.0.damaged.lock().iter().take(DAMAGE_NOTE_NAMES_MAX).map(|id| format!("{id}\n")),
+        );
+        if note != *noted
+            && with_timeout(0, self.0.disk.write(DAMAGE_NOTE, note.clone().into())).await.is_ok()
+        {
+            *noted = note;
         }
     }
 
@@ -655,7 +690,37 @@ mod tests {
                 () = blob_store.scrub() => {}
             }
             assert_eq!(Vec::from_iter(blob_store.0.damaged.lock().iter()), [file]);
+            std::fs::remove_file(folder.path().join(DAMAGE_NOTE)).unwrap();
         }
+    }
+
+    #[tokio::test]
+    async fn damage_that_was_found_before_a_restart_is_marked_again_unless_it_is_repaired() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || BlobStore::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(folder.path().into())));
+        let [damaged, repaired] =
+            ["a", "z"].map(|job| File::new(job.parse().unwrap(), 1, 1, Kind::Shard, "weights".into()));
+        let before = start();
+        for id in [damaged.id(), repaired.id()] {
+            std::fs::write(folder.path().join(id.to_string()), "weightz").unwrap();
+            assert_eq!(before.check(id).await, Err(BlobStoreError::Damaged));
+        }
+        let noted = async {
+            let lines =
+                || std::fs::read_to_string(folder.path().join(DAMAGE_NOTE)).map(|it| it.lines().count());
+            while lines().ok() != Some(2) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            () = noted => {}
+            () = before.scrub() => {}
+        }
+        before.put(&repaired, None).await.unwrap();
+
+        let after = start();
+        after.check_noted_damage().await;
+        assert_eq!(Vec::from_iter(after.0.damaged.lock().iter()), [damaged.id()]);
     }
 
     #[tokio::test]

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use trimtab_net::awake::timeout;
+use trimtab_net::awake::{Stopwatch, timeout};
 use trimtab_net::collectives::Communicator;
 use trimtab_net::{Activity, Endpoint, Purpose, Receiver, Sender};
 
@@ -27,6 +27,7 @@ use crate::{HostId, JobId};
 
 /// A peer that sends nothing for this long is unreachable. A busy peer sends a keepalive every second.
 const PEER_TIMEOUT: Duration = Duration::from_secs(6);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The limit on a message covers the request as well as its file.
 const REQUEST_BYTES_MAX: usize = 4 << 10;
 const IDLE_LINKS_PER_PEER: usize = 4;
@@ -129,7 +130,8 @@ impl FileClient {
         Self { limit: Some(limit), ..self.clone() }
     }
 
-    /// The same client, for the saves of a job on so many `hosts`. They share the links with the next step's weights.
+    /// The same client, for a job on so many `hosts`, whose files share the links with its steps. If they are very many, it waits
+    /// longer for a silent peer, and tries a failed request again for as long as it has gained by that.
     pub fn among(&self, hosts: usize) -> Self {
         Self { patience: trimtab_net::collectives::patience_among(hosts, PEER_TIMEOUT), ..self.clone() }
     }
@@ -175,8 +177,9 @@ impl FileClient {
         hash: Hash,
         holders: &[Peer],
     ) -> Result<Bytes, FileError> {
-        let read = |peer| self.read_from(peer, id, range.clone(), hash);
-        self.hedging.first_good(holders, range.end.saturating_sub(range.start), read).await
+        let range = &range;
+        let read = |client: Self, peer| async move { client.read_from(peer, id, range.clone(), hash).await };
+        self.read_from_any(holders, range.end.saturating_sub(range.start), read).await
     }
 
     /// Reads an extent from the first of its holders that has it intact.
@@ -200,14 +203,30 @@ impl FileClient {
         if source.log.is_empty() {
             return self.fetch_extent(&source.snapshot).await;
         }
-        let replay = |peer| async move {
+        let replay = |client: Self, peer| async move {
             let request = Request::ReadReplayed(source.clone().nearest_first(peer));
-            let (_, bytes) = self.call(peer, request, job.clone()).await?;
+            let (_, bytes) = client.call(peer, request, job.clone()).await?;
             let is_right = large::hash(&bytes).await == source.hash;
             is_right.then_some(bytes).ok_or_else(|| refused_by(peer)(BlobStoreError::Damaged))
         };
         let bytes = source.extents().map(|extent| extent.range.end.saturating_sub(extent.range.start)).sum();
-        self.hedging.first_good(&source.snapshot.holders, bytes, replay).await
+        self.read_from_any(&source.snapshot.holders, bytes, replay).await
+    }
+
+    /// A holder that has left must not keep it from another, so it waits longer than usual only once all have failed.
+    async fn read_from_any<'a, Read: Future<Output = Result<Bytes, FileError>>>(
+        &self,
+        holders: &'a [Peer],
+        bytes: u64,
+        read: impl Fn(Self, &'a Peer) -> Read,
+    ) -> Result<Bytes, FileError> {
+        let hasty = Self { patience: PEER_TIMEOUT, ..self.clone() };
+        match self.hedging.first_good(holders, bytes, |peer| read(hasty.clone(), peer)).await {
+            Err(FileError::Unreachable(..)) if self.patience > PEER_TIMEOUT => {
+                self.hedging.first_good(holders, bytes, |peer| read(self.clone(), peer)).await
+            }
+            outcome => outcome,
+        }
     }
 
     /// Has `peer` reread a file from its disk.
@@ -367,8 +386,27 @@ impl FileClient {
         payload: Bytes,
         progress: &AtomicU64,
     ) -> Result<(Reply, Bytes), FileError> {
+        let (message, retried_for) = ((peer.id.clone(), self.limit, request), self.patience - PEER_TIMEOUT);
+        let mut outcome = self.attempt(peer, &message, &payload, progress).await;
+        let mut retrying = Stopwatch::for_limit(retried_for);
+        while let Err(error @ FileError::Unreachable(..)) = &outcome
+            && retrying.elapsed() < retried_for
+        {
+            tracing::info!("asking again, since {error}");
+            retrying.time(tokio::time::sleep(RETRY_PAUSE)).await;
+            outcome = retrying.time(self.attempt(peer, &message, &payload, progress)).await;
+        }
+        outcome
+    }
+
+    async fn attempt(
+        &self,
+        peer: &Peer,
+        message: &Envelope,
+        payload: &Bytes,
+        progress: &AtomicU64,
+    ) -> Result<(Reply, Bytes), FileError> {
         let unreachable = |why: String| FileError::Unreachable(peer.id.clone(), why);
-        let message = (peer.id.clone(), self.limit, request);
         loop {
             let idle = self.take_idle(peer);
             let reused = idle.is_some();
@@ -381,7 +419,7 @@ impl FileClient {
             link.receiver.report_to(self.activity.clone());
             let asked_at = Instant::now();
             let pause = || self.gives_way_to.as_ref()?.has_backlog().then_some(GIVE_WAY_FOR);
-            match round_trip(&mut link, &message, payload.clone(), &pause, progress).await {
+            match round_trip(&mut link, message, payload.clone(), &pause, progress).await {
                 Ok((Reply::WrongHost, _)) => return Err(unreachable("another host has its address".into())),
                 Ok((reply, bytes)) => {
                     self.keep_idle(peer, link);

@@ -115,8 +115,7 @@ async fn up(folder: Folder, flags: &Flags, output: Output) -> Outcome {
         output.note("warning: with no --data-root, only administrators may submit, and their jobs may read any folder");
     }
     let spot = settings.spot;
-    let summary =
-        json!({ "url": cluster.layout.api_urls()[0], "dir": folder.path(), "hosts": hosts, "spot": spot });
+    let summary = json!({ "url": cluster.layout.access_of_scripts(&folder).urls[0], "dir": folder.path(), "hosts": hosts, "spot": spot });
     let besides = if spot > 0 { format!(", and {spot} spot hosts were started") } else { String::new() };
     output.result(&summary, format_args!("{hosts} hosts are ready{besides}"))?;
     output.note(format_args!(

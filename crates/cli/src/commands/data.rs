@@ -124,6 +124,12 @@ fn prepare_with_bar(vocabulary: Vocabulary, args: PrepareArgs, output: Output) -
     if let unnamed @ 1.. = skipped.into_inner().saturating_sub(SKIPPED_NAMED_MAX) {
         output.note(format_args!("warning: skipped {unnamed} more files"));
     }
+    if recipe.chat_template.is_some() && data.as_ref().is_ok_and(|it| !it.has_loss_mask()) {
+        output.note(
+            "warning: no source has conversations, so --chat-template is only stored and all text has a loss; a record with \
+             \"text\" is read as that, so remove that column to train on its answers alone",
+        );
+    }
     data.inspect(|_| read.try_iter().for_each(|line| output.note(line)))
 }
 

@@ -12,7 +12,7 @@ use trimtab_checkpoint::files::{Identity, Owner};
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_coordinator as coordinator;
 use trimtab_coordinator::{CoordinatorConfig, FairShare, Role};
-use trimtab_launcher::cluster::{ApiTlsArgs, Encryption, EtcdTlsArgs, Store};
+use trimtab_launcher::cluster::{ALLOW_PLAIN_HTTP, ApiTlsArgs, Encryption, EtcdTlsArgs, Store};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_metastore::{Embedded, Etcd, EtcdMember, MetaStore};
 use trimtab_net::Platform;
@@ -78,13 +78,18 @@ pub struct Args {
     encryption: Encryption,
     #[command(flatten)]
     tls: ApiTlsArgs,
-    /// On loopback, serve plain HTTP beside TLS, as a local cluster does for browsers and scripts
-    // It lets a browser or a script reach the API without trusting a private authority. There is no gain to measure. It
-    // is off because a token that is sent in plain HTTP goes to whoever has the port. The launcher turns it on for a
-    // local cluster; do so yourself only on a machine whose accounts you trust. See
-    // journal/bugs/api/c2-token-to-a-squatter.md.
+    /// On loopback, serve plain HTTP beside TLS, as a local cluster does
+    // It lets the program and a browser reach the API without a file of the private authority. There is no gain to measure.
+    // It is off because an operator who has a certificate has no need of it. The launcher turns it on for a local cluster.
+    // See journal/bugs/api/c2-token-to-a-squatter.md.
     #[arg(long, hide_short_help = true)]
     tls_optional: bool,
+    /// Accept tokens in plain HTTP on loopback, as earlier releases did
+    // It lets a script do without the pool's authority. There is no gain to measure. It is off because such a script sends
+    // its token to whoever takes the port. Turn it on only on a machine whose accounts you trust. See
+    // journal/bugs/api/a-token-in-plain-http.md.
+    #[arg(long, env = ALLOW_PLAIN_HTTP, value_parser = clap::builder::FalseyValueParser::new(), hide_short_help = true)]
+    allow_plain_http: bool,
     #[command(flatten)]
     etcd_tls: EtcdTlsArgs,
 }
@@ -142,17 +147,26 @@ async fn serve(args: Args) -> Outcome {
         seal_bytes: SEAL_BYTES,
     };
     tracing::info!(
-        "server {} serves {}://{advertised}, and hosts on {}",
+        "server {} serves https://{advertised}, and hosts on {}",
         coordinator.server_id,
-        if tls.is_some() { "https" } else { "http" },
         args.listen
     );
+    if tls.is_none() {
+        let file = args.daemon.dir.join("api-ca.pem");
+        match std::fs::write(&file, trimtab_pool::derived_authority(&secret)?) {
+            Ok(()) => {
+                tracing::info!("a client such as curl must trust {}, and call it localhost", file.display())
+            }
+            Err(error) => tracing::warn!("cannot write {}: {error}", file.display()),
+        }
+    }
     let (role, roles) = watch::channel(Role::default());
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
     let api = ApiConfig {
         listen,
         tls,
+        takes_plain_tokens: args.allow_plain_http,
         secret,
         admin_token,
         data_roots,

@@ -124,8 +124,8 @@ fn only_a_prune_deletes_and_it_deletes_what_it_has_announced() {
 
     let archived = workspace.ask("archive long");
     assert_eq!(archived["copied_bytes"], 0);
-    // Beside those are two copies of the index.
-    assert_eq!(archived["files"], files(&workspace, "archive/long").len() - recent.len() - 2);
+    // Beside those are two copies of the index, and the claim.
+    assert_eq!(archived["files"], files(&workspace, "archive/long").len() - recent.len() - 3);
     assert_eq!(workspace.ask("archive prune")["jobs"], json!([]));
     assert_eq!(workspace.ask("restore long --id again")["saved_step"], later);
     assert_sound(&workspace, "again");

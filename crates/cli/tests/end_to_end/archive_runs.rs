@@ -288,26 +288,27 @@ fn a_step_that_has_lost_its_gradient_log_is_put_back_whole() {
 }
 
 #[test]
-fn the_spares_of_earlier_releases_are_read_and_pruned_once_their_files_are_back() {
+fn a_job_outlasts_the_sweep_of_a_server_of_14289529() {
     let workspace = Workspace::new();
     workspace.run(UP);
     workspace.ask(&format!("{LONG} --set save.keep_every=0"));
     let first = pause_after(&workspace, "done", 2);
     workspace.ask("archive done");
+    // Such a server replaces a claim whose checksum is wrong, and stays out if it is another job's.
+    let claim = fs::read_to_string(workspace.path("archive/done/claim")).unwrap();
+    let (line, checksum) = claim.split_once('\n').unwrap();
+    assert_eq!(checksum, format!("{}\n", blake3::hash(line.as_bytes())));
+    // It reads no claim where it has an index, and there it may remove any file.
     let index = workspace.path(&format!("archive/done/{first:09}.json"));
     fs::copy(indices(&workspace, "done").pop().unwrap(), &index).unwrap();
     let last = pause_after(&workspace, "done", first + 2);
     workspace.ask("cancel done");
     workspace.ask("delete done");
-    fs::rename(workspace.path("archive/done/files"), workspace.path("archive/done/spares")).unwrap();
-    workspace.run("archive prune archive");
+    fs::rename(workspace.path("archive/done/files"), workspace.path("swept")).unwrap();
     assert_eq!(workspace.ask("restore done --id again")["saved_step"], last);
     crate::archive::assert_sound(&workspace, "again");
 
-    fs::create_dir_all(workspace.path("archive/done/files")).unwrap();
-    for spare in files(&workspace, "archive/done/spares") {
-        fs::copy(&spare, workspace.path("archive/done/files").join(spare.file_name().unwrap())).unwrap();
-    }
+    fs::rename(workspace.path("swept"), workspace.path("archive/done/files")).unwrap();
     for _ in 0..2 {
         workspace.run("archive prune archive");
     }

@@ -94,3 +94,22 @@ fn a_server_must_be_told_how_many_hosts_to_expect() {
     assert_refused(&workspace, server, "--expect-hosts");
     assert_refused(&workspace, &format!("{server} --expect-hosts 0"), "--expect-hosts");
 }
+
+#[test]
+fn a_chat_template_that_meets_no_conversation_is_warned_of() {
+    let workspace = Workspace::new();
+    std::fs::write(workspace.path("chat.jinja"), include_str!("../../../../examples/chat_template.jinja"))
+        .unwrap();
+    for (name, more, is_warned_of) in [("plain", "", false), ("whole", r#", "text": "Why? Because.""#, true)]
+    {
+        let record = format!("{{\"instruction\": \"Why?\", \"output\": \"Because.\"{more}}}\n");
+        std::fs::write(workspace.path("a.jsonl"), record.repeat(200)).unwrap();
+        let ended =
+            workspace.try_run(&format!("data prepare {name} --source a=a.jsonl --chat-template chat.jinja"));
+        assert_eq!(
+            (ended.status, ended.stderr.contains("only stored")),
+            (Some(0), is_warned_of),
+            "{ended:?}"
+        );
+    }
+}

@@ -212,10 +212,9 @@ fn whoever_takes_the_port_of_a_server_is_sent_no_token() {
     let (server, token) = (workspace.process("pool", "s0"), workspace.listing("pool").token);
     server.kill();
     let squatter = wait_for("the port", || std::net::TcpListener::bind(&server.address).ok());
-    workspace
-        .environment
-        .extend([("TRIMTAB_URL", workspace.listing("pool").url), ("TRIMTAB_TOKEN", token.clone())]);
-    for line in ["queue", "queue --dir pool"] {
+    workspace.environment.insert("TRIMTAB_TOKEN", token.clone());
+    for (line, scheme) in [("queue", "http"), ("queue", "https"), ("queue --dir pool", "http")] {
+        workspace.environment.insert("TRIMTAB_URL", format!("{scheme}://{}", server.address));
         let _command = workspace.start(line);
         let (mut received, mut call) = (Vec::new(), squatter.accept().unwrap().0);
         call.peek(&mut [0]).unwrap();
@@ -229,11 +228,36 @@ fn whoever_takes_the_port_of_a_server_is_sent_no_token() {
     assert_ne!(workspace.process("pool", "s0").address, server.address);
 }
 
-/// It is among the known issues.
 #[test]
-#[should_panic(expected = "the token has leaked")]
+fn only_requests_that_hide_their_token_succeed_by_default() {
+    let mut workspace = Workspace::new();
+    workspace.environment.remove("TRIMTAB_ALLOW_PLAIN_HTTP");
+    let printed = workspace.run("cluster up --dir pool --hosts 1 --no-restart");
+    let (address, listing) = (workspace.process("pool", "s0").address, workspace.listing("pool"));
+    assert!(printed[0]["url"] == listing.url && listing.url == format!("https://{address}"));
+    let curl = |words: String| {
+        let mut command = workspace.command("curl", &format!("-si --noproxy * {words}/v1/hosts"));
+        String::from_utf8(command.output().unwrap().stdout).unwrap()
+    };
+    let with_token = format!("--cacert pool/control/api-ca.pem --oauth2-bearer {}", listing.token);
+    assert!(curl(format!("{with_token} {}", listing.url)).starts_with("HTTP/1.1 200"));
+    let refusal = curl(format!("{with_token} http://{address}"));
+    assert!(refusal.starts_with("HTTP/1.1 403") && refusal.contains("api-ca.pem"), "{refusal}");
+    let denial = curl(format!("http://{address}"));
+    assert!(denial.starts_with("HTTP/1.1 401") && !denial.contains("Bearer"), "{denial}");
+
+    workspace.environment.insert("TRIMTAB_TOKEN", listing.token);
+    for url in [listing.url, format!("http://{address}")] {
+        workspace.environment.insert("TRIMTAB_URL", url);
+        let ended = workspace.try_run("user list");
+        assert!(ended.stdout.contains("admin") && !ended.stderr.contains("ERROR"), "{ended:?}");
+    }
+}
+
+#[test]
 fn curl_sends_no_token_to_whoever_takes_the_port_of_a_server() {
-    let workspace = Workspace::new();
+    let mut workspace = Workspace::new();
+    workspace.environment.remove("TRIMTAB_ALLOW_PLAIN_HTTP");
     workspace.run("cluster up --dir pool --hosts 1 --no-restart");
     let (server, listing) = (workspace.process("pool", "s0"), workspace.listing("pool"));
     server.kill();

@@ -557,3 +557,22 @@ fn verify_finds_a_damaged_submission_which_is_then_repaired() {
     assert!(found.stdout.contains(".card") || is_whole(), "{found:?}");
     wait_until("the repair", is_whole);
 }
+
+#[test]
+fn one_command_forgets_a_lost_majority() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    workspace.run("submit job.toml --set save.copies=3 --dir pool");
+    ["h0", "h1"].iter().for_each(|id| workspace.process("pool", id).kill());
+    assert_eq!(workspace.run("drain --forget h0 h1 --dir pool").len(), 2);
+    assert_eq!(workspace.run("queue --all --dir pool").len(), 1);
+}
+
+#[test]
+fn a_host_is_reported_as_forgotten_although_another_name_is_wrong() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 3 --no-restart");
+    workspace.process("pool", "h1").kill();
+    let ended = workspace.try_run("drain --forget typo h1 --dir pool");
+    assert!(ended.status == Some(2) && ended.stdout.contains("h1 is forgotten"), "{ended:?}");
+}

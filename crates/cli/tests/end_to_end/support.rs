@@ -67,7 +67,9 @@ impl Workspace {
         trimtab_data::write_synthetic(&root.path().join("data"), 64, &[("a", 60_000), ("b", 30_000)])
             .unwrap();
         fs::write(root.path().join("job.toml"), JOB).unwrap();
-        Self { root, environment: [("TRIMTAB_THREADS", "1".to_owned())].into() }
+        // Many tests write their requests by hand. The program speaks TLS all the same.
+        let environment = [("TRIMTAB_THREADS", "1"), ("TRIMTAB_ALLOW_PLAIN_HTTP", "1")];
+        Self { root, environment: environment.map(|(name, value)| (name, value.to_owned())).into() }
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

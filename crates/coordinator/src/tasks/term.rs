@@ -190,31 +190,34 @@ impl Term {
 
     /// Asks every connected host for the files of one job, or of all, and notes how full its disk is.
     pub async fn inventory(self: &Arc<Self>, job: Option<&JobId>) -> Inventory {
-        self.take_inventory(job, &[], false).await
+        self.take_inventory(job, (&[], 0), false).await
     }
 
     /// The same, for a job that cannot start without these `hosts`, so that they get the full time even in backoff.
     pub async fn inventory_that_needs(self: &Arc<Self>, job: &JobId, hosts: &[HostId]) -> Inventory {
-        self.take_inventory(Some(job), hosts, false).await
+        let granted = self.state().jobs.get(job).map_or(0, |entry| entry.live.grant.len());
+        self.take_inventory(Some(job), (hosts, granted), false).await
     }
 
     /// The same, for a caller that will rely on the copies that it counts. No removal that was decided earlier, by this leader
     /// or another, can take any of them.
     pub async fn fencing_inventory(self: &Arc<Self>, job: Option<&JobId>) -> Inventory {
-        self.take_inventory(job, &[], true).await
+        self.take_inventory(job, (&[], 0), true).await
     }
 
     async fn take_inventory(
         self: &Arc<Self>,
         job: Option<&JobId>,
-        needed: &[HostId],
+        (needed, granted): (&[HostId], usize),
         fences: bool,
     ) -> Inventory {
         // A slow host may have the only copy of what a blocked job lacks.
         let is_patient = self.state().jobs.values().any(|entry| entry.live.blocked.is_some());
         let wants_names = job.is_some() || !self.state().has_confirmed_every_job();
         let is_needed = |host: &HostId| is_patient || needed.contains(host);
-        let inventory = self.present_hosts().fill(job, is_needed, fences, wants_names).await;
+        // Only the listings wait longer. Nothing else that a recovery asks of a host has it left out.
+        let inventory =
+            self.present_hosts().among(granted).fill(job, is_needed, fences, wants_names).await.among(0);
         self.handle(Event::Inventoried(&inventory, job));
         let state = self.state();
         self.last_listings.lock().retain(|host, _| state.hosts.contains_key(host));

@@ -13,6 +13,7 @@ fn look(commits: u32, usual_s: Option<f64>) -> Look {
         stands_still: false,
         usual_disk_spell_s: 0.0,
         save_s: 0.0,
+        congestion_s: 0.0,
         have_all_slowed: false,
     }
 }
@@ -196,6 +197,21 @@ fn a_disk_gets_the_time_of_a_large_save_and_no_other_part_does() {
     };
     assert_eq!([Part::Disk, Part::Link].map(|it| goes_at(it, true, Some(200.0))), [51, 9].map(Some));
     assert_eq!([Part::Disk, Part::Link].map(|it| goes_at(it, false, None)), [86, 36].map(Some));
+}
+
+#[test]
+fn a_link_gets_the_time_of_a_congestion_unless_its_host_is_slow_too() {
+    let goes_at = |parts: &[Part]| {
+        let mut suspects = BTreeMap::new();
+        (1..=200).find(|_| {
+            let symptom = |&part: &Part| Symptom { part, is_severe: true, excess: None, why: String::new() };
+            let look = Look { stands_still: true, save_s: 50.0, congestion_s: 32.0, ..look(0, Some(200.0)) };
+            charge(&mut suspects, [("host", parts.iter().map(symptom).collect())].into_iter(), &look);
+            suspects["host"].has_cost_severely(14.0)
+        })
+    };
+    let parts = [&[Part::Link][..], &[Part::Disk, Part::Link], &[Part::Process, Part::Link]];
+    assert_eq!(parts.map(goes_at), [33, 33, 9].map(Some));
 }
 
 /// The first second at which a `part` has cost more than four. The job keeps its pace for half a minute, and then takes four

@@ -89,6 +89,7 @@ fn a_deadlock_needs_every_host_to_be_idle_and_waits_longer_for_one_that_builds_a
     };
     assert!(is_deadlock(&[(60, true), (70, true)], 0) && !is_deadlock(&[(60, true), (70, true)], 1));
     assert!(!is_deadlock(&[(5000, true), (3, true)], 0));
+    assert!(!is_deadlock(&[(179, true); 128], 0) && is_deadlock(&[(180, true); 128], 0));
     assert!(!is_deadlock(&[(359, true), (359, false)], 0) && is_deadlock(&[(360, true), (360, false)], 0));
 }
 

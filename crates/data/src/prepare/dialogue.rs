@@ -3,6 +3,10 @@
 //! Invariant: each key by which OpenAI's format, TRL, Axolotl, LLaMA-Factory, ms-swift, ERNIEKit or torchtune changes a
 //! conversation's text or loss is heeded or refused. Every error completes a sentence that starts with the record's place.
 
+use std::sync::LazyLock;
+
+use regex::Regex;
+
 use super::jinja::{self, Value};
 use super::records::TOOLS_FIELD;
 use crate::special_tokens::ANSWER_ROLES;
@@ -27,8 +31,31 @@ pub(super) const KEYS: &[&str] = &[
     "loss_scale",
 ];
 /// These are only checked, and no template gets them.
-pub(super) const CHECKED_KEYS: &[&str] =
-    &["context", "label", "kto_tag", "weight", "chosen", "completion", "output", "response"];
+pub(super) const CHECKED_KEYS: &[&str] = &[
+    "context",
+    "label",
+    "kto_tag",
+    "weight",
+    "chosen",
+    "completion",
+    "output",
+    "response",
+    LAST_ANSWER_KEYS[0],
+    LAST_ANSWER_KEYS[1],
+    LAST_ANSWER_KEYS[2],
+    LAST_ANSWER_KEYS[3],
+    LAST_ANSWER_KEYS[4],
+    MASK_KEYS[0],
+    MASK_KEYS[1],
+    MASK_KEYS[2],
+    MASK_KEYS[3],
+    MASK_KEYS[4],
+    MASK_KEYS[5],
+];
+/// Beside those of [`PAIRS`], these may hold the answer to a conversation's last question.
+const LAST_ANSWER_KEYS: [&str; 5] = ["answer", "ideal", "ground_truth", "solution", "target"];
+/// These may have an entry for each message or each answer. NeMo's names the role that has no loss.
+const MASK_KEYS: [&str; 6] = ["mask", "loss_mask", "loss_masks", "loss_weight", "loss_weights", "weights"];
 /// Beside a question, these hold more of it.
 const QUESTION_KEYS: [&str; 4] = ["instruction", "input", "query", "context"];
 /// These keys of a record hold what is no text.
@@ -36,8 +63,10 @@ pub(super) const MEDIA_KEYS: [&str; 6] = ["image", "images", "video", "videos", 
 /// A message may have its reasoning under any of these.
 pub(super) const REASONING_KEYS: [&str; 4] = ["reasoning_content", "thinking", "reasoning", "thoughts"];
 /// The keys that say whether a message has a loss, each with its value for "yes".
-const LOSS_KEYS: [(&str, bool); 9] = [
+const LOSS_KEYS: [(&str, bool); 11] = [
     ("weight", true),
+    ("loss_weight", true),
+    ("do_train", true),
     ("loss", true),
     ("loss_scale", true),
     ("loss_mask", true),
@@ -114,7 +143,24 @@ impl<'t> Dialogue<'t> {
         if let Some(key) = ["label", "kto_tag", "weight"].into_iter().find(is_bad) {
             return Err(format!("is marked as a bad example by {key:?}; remove such records, or that key"));
         }
-        let mut answer_keys = PAIRS.into_iter().map(|it| it.1).chain(["chosen"]);
+        let own = || self.messages.iter().zip(&self.has_loss).skip(self.added);
+        let is_off = |flag: &Value| is_false(flag) || is_zero(flag);
+        let excludes_an_answer = |key: &&str| match record.field(key).map(decoded) {
+            Some(Value::List(flags)) => {
+                let by_flag = own().filter(|it| flags.len() == own().count() || is_answer(it.0));
+                by_flag.clone().count() == flags.len()
+                    && by_flag.zip(flags.iter()).any(|(it, flag)| *it.1 && is_off(flag))
+            }
+            Some(Value::Text(role)) if ANSWER_ROLES.contains(&role.to_lowercase().as_str()) => true,
+            Some(flag) => *key != "mask" && is_off(&flag),
+            None => false,
+        };
+        if let Some(key) = MASK_KEYS.into_iter().find(excludes_an_answer) {
+            return Err(format!(
+                r#"excludes an answer by {key:?}; remove that key, and give each answer without a loss "weight": 0"#
+            ));
+        }
+        let mut answer_keys = PAIRS.into_iter().map(|it| it.1).chain(["chosen"]).chain(LAST_ANSWER_KEYS);
         if let Some(key) = answer_keys.find(|key| *key != field && present(record, key).is_some())
             && !self.messages.last().is_some_and(is_answer)
         {
@@ -172,8 +218,20 @@ pub(super) fn decoded<'t>(value: &Value<'t>) -> Value<'t> {
 fn turns<'t>(value: &Value<'t>, author: &str) -> Result<Vec<Value<'t>>, String> {
     match value {
         Value::List(messages) => messages.iter().map(|it| normalized(&of_sharegpt(it)?)).collect(),
+        Value::Text(text) if spells_messages(text, author) => {
+            Err("has a list of messages as text; decode it, so that it is a list".into())
+        }
         content => Ok(vec![message(author, content.clone())]),
     }
+}
+
+/// As JSON or as Python prints them. An answer may well be a dialogue that was asked for, but that begins with no answer.
+fn spells_messages(text: &str, author: &str) -> bool {
+    static FIRST_ROLE: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r#"(?s)^\s*\[\s*\{.*?["'](?:role|from)["']\s*:\s*["'](\w+)["'].*\}\s*\]\s*$"#)
+            .expect("the pattern is constant")
+    });
+    FIRST_ROLE.captures(text).is_some_and(|it| author == "user" || ANSWER_ROLES.contains(&&it[1]))
 }
 
 /// What the answer under `field` replies to, if the record keeps that apart.
@@ -349,6 +407,9 @@ fn has_a_loss(message: &Value) -> Result<bool, String> {
     let mut has_loss = is_answer(message);
     if has_loss && matches!(message.field("eot"), Some(Value::Boolean(false))) {
         return Err(r#"whose "eot" leaves its turn open; join it to the next, or write "tool_calls""#.into());
+    }
+    if has_loss && message.field("label").is_some_and(is_false) {
+        return Err(r#"whose "label" marks it as bad; remove that key, and write "weight": 0"#.into());
     }
     for (key, yes) in LOSS_KEYS {
         let is_wanted = match present(message, key) {

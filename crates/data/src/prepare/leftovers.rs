@@ -1,8 +1,12 @@
 //! What downloads, editors and caches leave beside a corpus: unfinished files, and further copies of its own.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::path::Path;
+use std::sync::LazyLock;
 
+use regex::Regex;
 use serde_json::Value;
 
 use super::files::{Format, InputFile};
@@ -14,6 +18,7 @@ const DATA_SUFFIXES: &str = "jsonl ndjson json parquet csv tsv txt gz zst zstd n
 /// Browsers and download tools add these until a file is whole.
 const UNFINISHED_SUFFIXES: &str = "part partial filepart crdownload download incomplete aria2";
 const COPY_SUFFIXES: &str = "bak backup orig old tmp temp";
+const COMPARED_BYTES: u64 = 1 << 20;
 
 /// `files` are sorted by path. One that is named alone is always read.
 pub(super) fn without_leftovers(
@@ -30,6 +35,8 @@ pub(super) fn without_leftovers(
             "is in the hub's cache, which has every revision under other names; give --source one folder of its `snapshots`"
         } else if file.format == Format::Jsonl && file.suffix().1 && has_plain_copy() {
             "lies beside its own decompressed copy; move one of the two away"
+        } else if is_numbered_copy(file, &files) {
+            "is a copy of the file that has the plain name; move one of the two away"
         } else {
             continue;
         };
@@ -66,6 +73,24 @@ pub(super) fn refuse_conversions(files: &[InputFile], field: Option<&str>) -> Re
         }
     }
     Ok(())
+}
+
+/// As a browser or a file manager names one, such as `a (1).jsonl`. Its size and its beginning must be the other's too.
+fn is_numbered_copy(file: &InputFile, files: &[InputFile]) -> bool {
+    static MARK: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(?i)(?:[ _-]+copy(?: \d+| \(\d+\))?| ?\((?:\d+|copy)\))(\.|$)|\.\d$|^copy of ")
+            .expect("the pattern is constant")
+    });
+    let name = file.path.file_name().unwrap_or_default().to_string_lossy();
+    let Cow::Owned(plain) = MARK.replace(&name, "$1") else { return false };
+    let plain = file.path.with_file_name(plain);
+    let beginning = |file: &InputFile| {
+        let mut bytes = Vec::new();
+        file.open(&|_| ()).and_then(|it| it.take(COMPARED_BYTES).read_to_end(&mut bytes)).ok().map(|_| bytes)
+    };
+    let is_data = is_among(&file.suffix().0, DATA_SUFFIXES) || follows_data_suffix(file, &file.extension());
+    let other = files.binary_search_by(|it| it.path.cmp(&plain)).map(|at| &files[at]);
+    other.is_ok_and(|other| is_data && other.bytes == file.bytes && beginning(other) == beginning(file))
 }
 
 /// As in `a.jsonl.part`.

@@ -6,6 +6,7 @@ use std::iter;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::LazyLock;
 
+use parquet::basic::Type as Physical;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::record::reader::RowIter;
@@ -28,6 +29,7 @@ pub(super) const DEFAULT_FIELDS: [&str; 2] = ["text", MESSAGES_FIELD];
 /// Where a record has none of those: ShareGPT's, and then after the [`PAIRS`] that of tokenizers.
 const SHAREGPT_FIELDS: [&str; 2] = ["conversations", "conversation"];
 const TOKENS_FIELD: &str = "input_ids";
+pub(super) const TO_HEED_A_MASK: &str = "give --field input_ids to heed that";
 /// Beside a conversation: the functions that the assistant may call.
 pub(super) const TOOLS_FIELD: &str = "tools";
 pub(super) const RECORD_BYTES_MAX: u64 = 1 << 28;
@@ -89,7 +91,24 @@ fn choose_field<'a>(given: Option<&'a str>, present: &[&str]) -> Result<&'a str,
     let mut usual = DEFAULT_FIELDS.into_iter().chain(SHAREGPT_FIELDS).chain(answers).chain([TOKENS_FIELD]);
     let default = usual.find(|field| present.contains(field));
     let field = given.or(default).unwrap_or(DEFAULT_FIELDS[0]);
+    check_no_mask_is_lost(given, field, present)?;
     if present.contains(&field) { Ok(field) } else { Err(no_text(field, present)) }
+}
+
+/// `datasets` keeps a text or a conversation beside the tokens that were made of it, and only those have the mask.
+fn check_no_mask_is_lost(given: Option<&str>, chosen: &str, present: &[&str]) -> Result<(), String> {
+    let has_both = given.is_none() && chosen != TOKENS_FIELD && present.contains(&TOKENS_FIELD);
+    let other = || match is_an_answer(given, chosen) {
+        true => format!("remove {TOKENS_FIELD:?} to train on the answers"),
+        false => format!("--field {chosen} to ignore it"),
+    };
+    match present.iter().find(|key| has_both && token_rows::may_choose_tokens(key)) {
+        Some(mask) => Err(format!(
+            "has {chosen:?}, and also {TOKENS_FIELD:?} with {mask:?}; {TO_HEED_A_MASK}, or {}",
+            other()
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Whether the `chosen` field holds the answer to a question. A text under a `given` one is a document.
@@ -295,6 +314,9 @@ fn table<'a>(
     let names = Vec::from_iter(header.iter().map(|name| String::from_utf8_lossy(name).trim().to_lowercase()));
     let answer = answer_column(&header, field);
     let column = find_column(&header, field).map_err(|problem| refuse(file, number, problem))?;
+    let present = Vec::from_iter(names.iter().map(String::as_str));
+    check_no_mask_is_lost(field, answer.unwrap_or(DEFAULT_FIELDS[0]), &present)
+        .map_err(|problem| refuse(file, number, problem))?;
     let (field, columns) = (field.unwrap_or(DEFAULT_FIELDS[0]), header.len());
     let parse = move |mut cells: Vec<Vec<u8>>| {
         if cells.len() != columns {
@@ -389,6 +411,10 @@ fn parquet<'a>(
                 .chain(token_rows::KEYS)
                 .any(|key| *key == name)
     };
+    let leaves = metadata.schema_descr().columns().iter().filter(|it| it.path().parts()[0] == field);
+    let has_tokens =
+        leaves.map(|it| it.physical_type()).all(|it| matches!(it, Physical::INT32 | Physical::INT64));
+    let is_beside = |name| is_beside(name) || has_tokens && token_rows::may_choose_tokens(name);
     let columns = schema.get_fields().iter().filter(|column| is_read(column) || is_beside(column.name()));
     let projection = Type::group_type_builder(schema.name())
         .with_fields(columns.cloned().collect())

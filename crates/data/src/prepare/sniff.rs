@@ -74,7 +74,7 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
         },
         "json" | "csv" | "tsv" => Contents::OtherTable(error),
         // Its name says that it is meant as text, and it has none of the usual fields.
-        "txt" if field.is_none() => Contents::Text,
+        "txt" if field.is_none() && !error.to_string().contains(records::TO_HEED_A_MASK) => Contents::Text,
         _ if records::starts_with_json_lines(file)? => Contents::OtherTable(error),
         _ => Contents::Text,
     })

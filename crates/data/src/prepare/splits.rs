@@ -17,7 +17,7 @@ const ALL: &str = "all";
 const WORDS: [(&str, &[&str]); 3] = [
     (TRAIN, &["train", "training"]),
     ("validation", &["validation", "valid", "dev", "val", "heldout", "holdout"]),
-    ("test", &["test", "testing", "eval", "evaluation"]),
+    ("test", &["test", "testing", "devtest", "eval", "evaluation"]),
 ];
 /// As the hub names them.
 static SHARD: LazyLock<Regex> =
@@ -98,9 +98,9 @@ fn shard_name(path: &[String]) -> Option<&str> {
 }
 
 fn by_word(name: &str) -> Option<&'static str> {
-    let name = name.to_lowercase();
+    let name = name.to_lowercase().replace("held_out", "heldout").replace("held-out", "heldout");
     let words = name.split(|it: char| it.is_ascii_digit() || "-._ =".contains(it));
-    let words = words.map(|word| word.strip_suffix("set").unwrap_or(word));
+    let words = words.map(|word| word.strip_suffix("set").or(word.strip_suffix("data")).unwrap_or(word));
     WORDS.into_iter().find(|(_, spellings)| words.clone().any(|it| spellings.contains(&it))).map(|it| it.0)
 }
 

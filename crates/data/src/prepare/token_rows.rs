@@ -66,7 +66,48 @@ pub(super) fn parse(record: &Fields, field: &str) -> Result<TokenRow, String> {
             *flag &= value == yes;
         }
     }
+    let is_trained =
+        Vec::from_iter(has_loss.iter().zip(&is_kept).map(|(has_loss, is_kept)| *has_loss && *is_kept));
+    let mut unknown = record.iter().filter(|(key, _)| *key != field && !KEYS.contains(&key.as_str()));
+    if let Some((key, _)) =
+        unknown.find(|(key, json)| may_choose_tokens(key) && excludes_more(key, json.get(), &is_trained))
+    {
+        return Err(format!(
+            r#"has {key:?}, which seems to exclude tokens from the loss; write that as "labels" or "loss_mask", or remove that key"#
+        ));
+    }
     Ok(tokens.into_iter().zip(has_loss).zip(is_kept).filter(|(_, is_kept)| *is_kept).map(|it| it.0).collect())
+}
+
+/// Whether a key's name suggests that it says which tokens have a loss.
+pub(super) fn may_choose_tokens(key: &str) -> bool {
+    let words = ["mask", "label", "weight", "target", "prompt_len", ANSWER_START];
+    ![ATTENTION_MASK, "special_tokens_mask"].contains(&key) && words.iter().any(|word| key.contains(word))
+}
+
+/// Whether the value of such a key excludes a token that `is_trained`. Its entries may be those of the next tokens.
+fn excludes_more(key: &str, json: &str, is_trained: &[bool]) -> bool {
+    if key.contains("prompt_len") {
+        return json.parse().is_ok_and(|prompt| is_trained.iter().take(prompt).skip(1).any(|it| *it));
+    }
+    let Ok(values) = serde_json::from_str::<Vec<f64>>(&json.replace("true", "1").replace("false", "0"))
+    else {
+        return false;
+    };
+    let excludes =
+        |value: f64| if key.contains("mask") || key.contains("weight") { value == 0.0 } else { value < 0.0 };
+    let differs = |shift: usize| {
+        values
+            .iter()
+            .skip(1 - shift)
+            .zip(is_trained.iter().skip(1))
+            .any(|(value, is_trained)| *is_trained && excludes(*value))
+    };
+    match is_trained.len().checked_sub(values.len()) {
+        Some(0) => differs(0) && differs(1),
+        Some(1) => differs(1),
+        _ => false,
+    }
 }
 
 /// Whether any token but a record's first, which nothing in that record predicts, has no loss.

@@ -13,7 +13,7 @@ use super::attention_head::SavedAttention;
 use super::heads::{Heads, Part};
 use super::tile::{Tile, by_columns};
 use super::token_sums::{Columns, LEAD_TILES, MatrixSum, Terms, VectorSum};
-use super::{Carried, Sandwich, SavedTile, delta_net, latent, qkv};
+use super::{Sandwich, SavedTile, delta_net, latent, qkv};
 use crate::model::Model;
 use crate::weights::{LayerWeights, Projections};
 
@@ -41,8 +41,7 @@ pub(super) type TileBackward<'a> = &'a (dyn Fn(&Tile, ViewMut) + Sync);
 /// What the backward pass of either kind of projections is given.
 pub(super) struct ProjectionsBackward<'a> {
     pub stage: usize,
-    /// As [`Model::shape_of`].
-    pub shape: [usize; 2],
+    pub sequences: usize,
     pub d_heads: &'a Heads,
     /// Runs its argument on every tile, and meanwhile packs `inputs`.
     pub each_tile: &'a mut dyn FnMut(TileBackward),
@@ -57,10 +56,10 @@ impl Model {
         weights: &LayerWeights,
         document_starts_t: &[u32],
         tiles: &[(Tile, &mut [f32])],
-        carried: &mut Carried,
     ) -> SavedAttention {
         let (model, tokens) = (self.of_layer(weights), document_starts_t.len());
-        let heads = carried.keys.next_piece(self, tokens);
+        let mut heads = Heads::default();
+        heads.reshape(self, tokens);
         share(self.projection_macs(tokens), tiles, |(tile, inputs)| {
             with_room(|room: &mut TileRoom| {
                 let mut rows = room.rows.shaped(tile.height(), self.config.hidden);
@@ -78,19 +77,19 @@ impl Model {
             });
         });
         match &weights.projections {
-            Projections::DeltaNet(it) => it.mix(model, heads, document_starts_t, carried),
-            _ => model.attend(heads, document_starts_t, &weights.sinks, carried),
+            Projections::DeltaNet(it) => it.mix(model, heads, document_starts_t),
+            _ => model.attend(heads, document_starts_t, &weights.sinks),
         }
     }
 
     /// For each token of a token chunk, the position of the first key that it sees.
-    pub(super) fn first_keys(&self, heads: &Heads, document_starts_t: &[u32]) -> Vec<u32> {
+    pub(super) fn first_keys(&self, document_starts_t: &[u32]) -> Vec<u32> {
         let ModelConfig { seq_len, sliding_window, document_mask, .. } = self.config;
         let first_key = |(&start, position): (&u32, usize)| {
             let in_window = sliding_window.map_or(0, |window| (position + 1).saturating_sub(window));
             (in_window as u32).max(if document_mask { start } else { 0 })
         };
-        document_starts_t.iter().zip((heads.first_position..seq_len).cycle()).map(first_key).collect()
+        document_starts_t.iter().zip((0..seq_len).cycle()).map(first_key).collect()
     }
 
     /// Projects one tile's results, and adds them to its hidden states.
@@ -138,18 +137,18 @@ impl Model {
     pub(super) fn attention_backward(
         &self,
         weights: &LayerWeights,
-        (saved_tiles, saved, carried): (&[SavedTile], SavedAttention, &mut Carried),
+        (saved_tiles, saved): (&[SavedTile], SavedAttention),
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
         ChunkRoom { qkv, latent, delta_net, d_heads, inputs, d_outputs }: &mut ChunkRoom,
     ) {
-        let (hidden, offsets) = (self.config.hidden, weights.offsets);
+        let (hidden, seq_len, offsets) = (self.config.hidden, self.config.seq_len, weights.offsets);
         let (tokens, stage) = (d_hidden_td.len() / hidden, offsets.stage);
         let model = self.of_layer(weights);
-        let (shape, macs) = (self.shape_of(tokens), self.projection_macs(tokens));
+        let (sequences, macs) = (tokens / seq_len, self.projection_macs(tokens));
         d_heads.reshape(self, tokens);
-        inputs.for_inputs(self, shape, model.config.result_width());
-        d_outputs.for_gradients(self, shape, hidden);
+        inputs.for_inputs(self, [sequences, seq_len], model.config.result_width());
+        d_outputs.for_gradients(self, [sequences, seq_len], hidden);
         let of_out = MatrixSum::new(&weights.out, [d_outputs, inputs], stage, offsets.out);
         let [d_bias, d_sinks] = [&weights.out_bias, &weights.sinks].map(|it| VectorSum::new(it.len()));
         let d_after = VectorSum::new(if offsets.sandwich.is_some() { hidden } else { 0 });
@@ -167,11 +166,11 @@ impl Model {
         }
         self.add_matrix_sums(&[of_out], tokens, gradient);
         match &weights.projections {
-            Projections::DeltaNet(it) => it.mix_backward(model, saved, d_heads, carried, (stage, gradient)),
-            _ => model.attend_backward(saved, d_heads, carried),
+            Projections::DeltaNet(it) => it.mix_backward(model, saved, d_heads, (stage, gradient)),
+            _ => model.attend_backward(saved, d_heads),
         }
 
-        inputs.for_inputs(self, shape, hidden);
+        inputs.for_inputs(self, [sequences, seq_len], hidden);
         let (norm, d_norm, inputs) = (&weights.attention_norm, VectorSum::new(hidden), &*inputs);
         let each_tile = &mut |backward: TileBackward| {
             share_in_turns(
@@ -196,7 +195,7 @@ impl Model {
                 },
             );
         };
-        let backward = ProjectionsBackward { stage, shape, d_heads, each_tile, inputs, gradient };
+        let backward = ProjectionsBackward { stage, sequences, d_heads, each_tile, inputs, gradient };
         match &weights.projections {
             Projections::Qkv(it) => it.backward(model, backward, qkv),
             Projections::Latent(it) => it.backward(model, backward, latent),

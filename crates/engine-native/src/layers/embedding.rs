@@ -3,7 +3,6 @@
 use trimtab_model::UnitGradient;
 use trimtab_numerics::{View, ViewMut, add_scaled, dispatch, write_twice};
 
-use super::pieces::gather_rows;
 use crate::model::Model;
 use crate::weights::StageWeights;
 
@@ -27,12 +26,7 @@ impl Model {
         if !self.trains((0, self.layout.embedding)) {
             return;
         }
-        let rows = [bytemuck::cast_slice(tokens_t), d_hidden_td];
-        let Some([tokens_t, d_hidden_td]) = gather_rows(gradient, (0, self.layout.embedding), rows) else {
-            return;
-        };
-        let tokens_t: &[u32] = bytemuck::cast_slice(&tokens_t);
-        let (hidden, d_hidden_td) = (self.config.hidden, View::new(&d_hidden_td, self.config.hidden));
+        let (hidden, d_hidden_td) = (self.config.hidden, View::new(d_hidden_td, self.config.hidden));
         let mut uses: Vec<u64> =
             (0..).zip(tokens_t).map(|(at, &token)| u64::from(token) << 32 | at).collect();
         uses.sort_unstable();

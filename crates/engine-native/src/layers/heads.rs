@@ -1,7 +1,6 @@
 //! Where attention's activations lie between its projections and its heads, with each head's rows together.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use parking_lot::RwLock;
 use trimtab_numerics::{Checksum, Matrix, SavedMatrix, View, ViewMut, tiles};
@@ -37,44 +36,15 @@ impl Part {
 /// A token chunk's activations or their gradients. Each part of each tile is `[head, position, width]`, and is
 /// allocated by the first thread that writes to it.
 #[derive(Default)]
-pub(super) struct Heads {
-    tiles: Vec<[Arc<RwLock<SavedMatrix>>; 5]>,
-    /// Where a causal piece begins in its sequence. Its own tiles count from 0.
-    pub first_position: usize,
-}
+pub(super) struct Heads(Vec<[RwLock<SavedMatrix>; 5]>);
 
 impl Heads {
     pub fn reshape(&mut self, model: &Model, tokens: usize) {
-        self.tiles.resize_with(model.tiles_of(tokens).count(), Default::default);
-    }
-
-    /// Room for the piece that follows these, which are whole tiles from a sequence's start.
-    pub fn next_piece(&self, model: &Model, tokens: usize) -> Self {
-        let mut heads = Self { tiles: Vec::new(), first_position: self.tiles.len() * TILE_ROWS };
-        heads.reshape(model, tokens);
-        heads
-    }
-
-    /// These and then a `piece`, sharing the memory of both.
-    pub fn followed_by(&self, piece: &Self) -> Self {
-        Self { tiles: [&self.tiles[..], &piece.tiles].concat(), first_position: 0 }
-    }
-
-    /// Shares the keys and values of the next `piece`.
-    pub fn push_keys(&mut self, piece: &Self) {
-        let keys = |[_, keys, values, ..]: &[Arc<RwLock<SavedMatrix>>; 5]| {
-            [Arc::default(), keys.clone(), values.clone(), Arc::default(), Arc::default()]
-        };
-        self.tiles.extend(piece.tiles.iter().map(keys));
-    }
-
-    /// Forgets a `piece`, and any after it.
-    pub fn pop_keys(&mut self, piece: &Self) {
-        self.tiles.truncate(piece.first_position / TILE_ROWS);
+        self.0.resize_with(model.tiles_of(tokens).count(), Default::default);
     }
 
     pub fn add_to(&self, checksum: &mut Checksum) {
-        let parts = self.tiles.as_flattened();
+        let parts = self.0.as_flattened();
         add_parts(parts, |it| it.read().held_bytes(), |it, checksum| it.read().add_to(checksum), checksum);
     }
 
@@ -83,7 +53,7 @@ impl Heads {
         let (seq_len, index) = (model.config.seq_len, tile.positions.start / TILE_ROWS);
         let (height, first) = (TILE_ROWS.min(seq_len - index * TILE_ROWS), tile.positions.start % TILE_ROWS);
         assert!(first + tile.height() <= height);
-        (&self.tiles[tile.sequence * seq_len.div_ceil(TILE_ROWS) + index][part as usize], height, first)
+        (&self.0[tile.sequence * seq_len.div_ceil(TILE_ROWS) + index][part as usize], height, first)
     }
 
     /// The columns of `rows` are the heads from `first_head` on.
@@ -109,7 +79,7 @@ impl Heads {
     pub fn prefetch(&self, model: &Model, part: Part, heads: Range<usize>, sequence: usize, position: usize) {
         let (seq_len, index) = (model.config.seq_len, position / TILE_ROWS);
         let height = TILE_ROWS.min(seq_len - index * TILE_ROWS);
-        let tile = self.tiles.get(sequence * seq_len.div_ceil(TILE_ROWS) + index);
+        let tile = self.0.get(sequence * seq_len.div_ceil(TILE_ROWS) + index);
         if let Some(saved) = tile.and_then(|parts| parts[part as usize].try_read()) {
             saved.prefetch_during_products(heads.start * height..heads.end * height);
         }

@@ -62,7 +62,7 @@ impl LatentWeights {
         let (height, unturned) = (tile.height(), config.rotary_range().start);
         let mut queries = room.outputs.shaped(height, config.qkv_widths()[0]);
         self.queries.forward(model, inputs, queries.view_mut(), of_queries);
-        model.turn(heads.first_position + tile.positions.start, queries.view_mut(), 1.0);
+        model.turn(tile.positions.start, queries.view_mut(), 1.0);
         heads.write(model, Part::Query, 0, tile, queries.view());
 
         let per_head = unturned + config.value_head_dim();
@@ -74,7 +74,7 @@ impl LatentWeights {
             raw.columns(raw.width() - config.rotary_dim()..raw.width()),
             key.columns_mut(config.rotary_range()),
         );
-        model.turn(heads.first_position + tile.positions.start, key.view_mut(), 1.0);
+        model.turn(tile.positions.start, key.view_mut(), 1.0);
         for head in 0..config.heads {
             let of_head = expanded.columns(head * per_head..(head + 1) * per_head);
             copy(of_head.columns(0..unturned), key.columns_mut(0..unturned));
@@ -84,8 +84,9 @@ impl LatentWeights {
     }
 
     pub(super) fn backward(&self, model: &Model, backward: ProjectionsBackward, room: &mut ChunkRoom) {
-        let ProjectionsBackward { stage, shape, d_heads, each_tile, inputs, gradient } = backward;
-        let offsets = [self.queries.offsets, self.keys_and_values.offsets];
+        let ProjectionsBackward { stage, sequences, d_heads, each_tile, inputs, gradient } = backward;
+        let (shape, offsets) =
+            ([sequences, model.config.seq_len], [self.queries.offsets, self.keys_and_values.offsets]);
         for (offsets, columns) in offsets.iter().zip(&mut *room) {
             columns.d_raw.for_gradients(model, shape, offsets.first_width);
             if let Some(expansion) = offsets.expansion {
@@ -112,7 +113,7 @@ impl LatentWeights {
                 d_norm.finish(stage, expansion.norm, gradient);
             }
         }
-        model.add_matrix_sums(&matrices, shape[0] * shape[1], gradient);
+        model.add_matrix_sums(&matrices, sequences * model.config.seq_len, gradient);
     }
 
     /// Turns `rows` from one tile's inputs into their gradient.

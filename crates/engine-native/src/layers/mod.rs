@@ -10,7 +10,6 @@ mod bias;
 mod delta_net;
 mod embedding;
 mod expert;
-mod expert_terms;
 mod gates;
 mod head;
 mod heads;
@@ -19,7 +18,6 @@ mod latent;
 mod linear;
 mod matrix_gradients;
 mod norm;
-mod pieces;
 mod qkv;
 mod rope;
 mod router;
@@ -34,7 +32,6 @@ use attention_head::SavedAttention;
 pub(crate) use delta_net::DeltaNet;
 pub(crate) use expert::ExpertPlace;
 pub(crate) use head::HeadMatrix;
-pub(crate) use pieces::{Carried, Visited};
 pub(crate) use rope::Rope;
 pub(crate) use router::Choices;
 use router::RouterBackward;
@@ -123,7 +120,7 @@ impl Model {
     pub fn layer_forward(
         &self,
         weights: &LayerWeights,
-        (document_starts_t, carried): (&[u32], &mut Carried),
+        document_starts_t: &[u32],
         hidden_td: &mut [f32],
         normed_td: &mut [f32],
         options: PassOptions,
@@ -131,7 +128,7 @@ impl Model {
     ) -> SavedLayer {
         let (tokens, keeps) = (document_starts_t.len(), options.training && !options.recompute);
         let mut tiles = Vec::from_iter(self.by_tile(hidden_td));
-        let attention = self.attention_forward(weights, document_starts_t, &tiles, carried);
+        let attention = self.attention_forward(weights, document_starts_t, &tiles);
         let mut saved = Vec::from_iter(tiles.iter().map(|_| (Vec::new(), SavedTile::default())));
         let tiles = tiles.iter_mut().zip(self.by_tile(normed_td)).zip(&mut saved);
         share(
@@ -207,8 +204,8 @@ impl Model {
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
     ) {
-        let taken = std::mem::replace(saved, SavedLayer::Nothing);
-        let mut activations = self.activations(weights, document_starts_t, taken, &mut Carried::default());
+        let mut activations =
+            self.activations(weights, document_starts_t, std::mem::replace(saved, SavedLayer::Nothing));
         let mut d_shared_td = vec![0.0; d_hidden_td.len()];
         with_chunk_room(|room: &mut ChunkRoom| {
             let normed_td = self.norm_again(
@@ -232,14 +229,14 @@ impl Model {
     pub fn layer_backward(
         &self,
         weights: &LayerWeights,
-        (document_starts_t, carried): (&[u32], &mut Carried),
+        document_starts_t: &[u32],
         (saved, outputs): (SavedLayer, Option<Outputs>),
         routed: Option<(&Choices, MoeGradient)>,
         d_hidden_td: &mut [f32],
         gradient: &UnitGradient,
     ) {
         let Activations { mut tiles, attention, d_shared_td } =
-            self.activations(weights, document_starts_t, saved, carried);
+            self.activations(weights, document_starts_t, saved);
         with_chunk_room(|room| {
             match (outputs, routed) {
                 (Some(outputs), Some(routed)) => {
@@ -254,13 +251,7 @@ impl Model {
                     room,
                 ),
             }
-            self.attention_backward(
-                weights,
-                (&tiles, attention, carried),
-                d_hidden_td,
-                gradient,
-                &mut room.attention,
-            );
+            self.attention_backward(weights, (&tiles, attention), d_hidden_td, gradient, &mut room.attention);
         });
         self.round_hidden(d_hidden_td);
     }
@@ -270,11 +261,10 @@ impl Model {
         weights: &LayerWeights,
         document_starts_t: &[u32],
         saved: SavedLayer,
-        carried: &mut Carried,
     ) -> Activations {
         match saved {
             SavedLayer::Activations(activations) => activations,
-            SavedLayer::Input(inputs) => self.recompute(weights, document_starts_t, inputs, carried),
+            SavedLayer::Input(inputs) => self.recompute(weights, document_starts_t, inputs),
             SavedLayer::Nothing => unreachable!("an evaluation has no backward pass"),
         }
     }
@@ -284,11 +274,10 @@ impl Model {
         weights: &LayerWeights,
         document_starts_t: &[u32],
         mut inputs: Vec<Vec<f32>>,
-        carried: &mut Carried,
     ) -> Activations {
         let tokens = document_starts_t.len();
         let by_tile = Vec::from_iter(self.tiles_of(tokens).zip(inputs.iter_mut().map(Vec::as_mut_slice)));
-        let attention = self.attention_forward(weights, document_starts_t, &by_tile, carried);
+        let attention = self.attention_forward(weights, document_starts_t, &by_tile);
         let mut tiles = Vec::from_iter(inputs.iter().map(|_| SavedTile::default()));
         let by_tile = self.tiles_of(tokens).zip(inputs).zip(&mut tiles);
         share(self.projection_macs(tokens), by_tile, |((tile, mut hidden_td), saved)| {

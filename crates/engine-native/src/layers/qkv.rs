@@ -66,7 +66,7 @@ impl QkvWeights {
                 self.project(model, index, inputs, rows.view_mut());
             }
             if part != Part::Value {
-                model.turn(heads.first_position + tile.positions.start, rows.view_mut(), 1.0);
+                model.turn(tile.positions.start, rows.view_mut(), 1.0);
             }
             heads.write(model, part, 0, tile, rows.view());
         }
@@ -105,11 +105,11 @@ impl QkvWeights {
     }
 
     pub(super) fn backward(&self, model: &Model, backward: ProjectionsBackward, d_columns: &mut ChunkRoom) {
-        let ProjectionsBackward { stage, shape, d_heads, each_tile, inputs, gradient } = backward;
-        let widths = model.config.projected_widths();
+        let ProjectionsBackward { stage, sequences, d_heads, each_tile, inputs, gradient } = backward;
+        let (seq_len, widths) = (model.config.seq_len, model.config.projected_widths());
         let count = if widths[2] == 0 { 2 } else { 3 };
         for (columns, width) in d_columns.iter_mut().zip(widths).take(count) {
-            columns.for_gradients(model, shape, width);
+            columns.for_gradients(model, [sequences, seq_len], width);
         }
         let d_biases = self.biases.each_ref().map(|it| VectorSum::new(it.as_ref().map_or(0, Vec::len)));
         let d_norms =
@@ -178,7 +178,7 @@ impl QkvWeights {
         let sums: [_; 3] = from_fn(|it| {
             MatrixSum::new(&self.linears[it], [&d_columns[it], inputs], stage, self.offsets.linears[it])
         });
-        model.add_matrix_sums(&sums[..count], shape[0] * shape[1], gradient);
+        model.add_matrix_sums(&sums[..count], sequences * seq_len, gradient);
         let offsets = self.offsets.biases.into_iter().chain(self.offsets.norms);
         for (offset, sum) in offsets.zip(d_biases.into_iter().chain(d_norms)) {
             if let Some(offset) = offset {

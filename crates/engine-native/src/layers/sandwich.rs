@@ -15,7 +15,6 @@ use trimtab_numerics::{
 };
 
 use super::expert::ExpertPlace;
-use super::pieces::gather_rows;
 use super::router::{Choices, RouterBackward};
 use super::tile::{Tile, copy};
 use super::token_sums::{LEAD_TILES, VectorSum};
@@ -309,20 +308,13 @@ impl Model {
         );
 
         let gates_tk = self.gates(&choices.scores_tk);
-        let rows = [bytemuck::cast_slice(&choices.experts_tk), &gates_tk[..], moe.d_gates_tk];
-        if let Some([experts_tk, gates_tk, d_gates_tk]) =
-            gather_rows(gradient, (stage, offsets.expert_factors), rows)
-        {
-            let d_factors = values_twice(|| {
-                let mut d_factors = vec![0.0; self.config.experts];
-                let terms = experts_tk.iter().zip(&*gates_tk).zip(&*d_gates_tk);
-                terms.for_each(|((expert, gate), d_gate)| {
-                    d_factors[expert.to_bits() as usize] += gate * d_gate
-                });
-                d_factors
-            });
-            gradient.add(stage, offsets.expert_factors, d_factors.len(), View::one_row(&d_factors));
-        }
+        let d_factors = values_twice(|| {
+            let mut d_factors = vec![0.0; self.config.experts];
+            let terms = choices.experts_tk.iter().zip(&gates_tk).zip(moe.d_gates_tk);
+            terms.for_each(|((&expert, gate), d_gate)| d_factors[expert as usize] += gate * d_gate);
+            d_factors
+        });
+        gradient.add(stage, offsets.expert_factors, d_factors.len(), View::one_row(&d_factors));
         let (d_gates_tk, zeros_td) = (&outputs.by_experts(choices, moe.d_gates_tk), &vec![0.0; values]);
         let router_td = self.norm_again(&sandwich.to_router, saved, room.normed.flat(values));
         let router = RouterBackward::new(

@@ -26,15 +26,10 @@ impl Tile {
 }
 
 impl Model {
-    /// The number of sequences in so many tokens, and their length. A causal piece counts as a short one.
-    pub(super) fn shape_of(&self, tokens: usize) -> [usize; 2] {
-        [tokens.div_ceil(self.config.seq_len), tokens.clamp(1, self.config.seq_len)]
-    }
-
     /// The tiles of a token chunk, in order.
     pub(super) fn tiles_of(&self, tokens: usize) -> impl Iterator<Item = Tile> {
-        let [sequences, seq_len] = self.shape_of(tokens);
-        (0..sequences).flat_map(move |sequence| {
+        let seq_len = self.config.seq_len;
+        (0..tokens / seq_len).flat_map(move |sequence| {
             tiles(seq_len, TILE_ROWS).map(move |positions| Tile { sequence, positions })
         })
     }

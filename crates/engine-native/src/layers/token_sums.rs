@@ -1,7 +1,7 @@
 //! The gradients of weights, which are sums over a unit's tokens.
 //!
 //! Invariant: tiles may bring their parts in any order and from any thread, and every sum still takes them in the order
-//! of the tokens. The same holds for a sequence's causal pieces, whose factors are then a matrix each.
+//! of the tokens.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,18 +9,16 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use trimtab_model::UnitGradient;
 use trimtab_numerics::{
-    Checksum, Matrix, Products, Right, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, tiles,
-    update_twice, values_twice,
+    Matrix, Products, Right, SavedMatrix, Vector, View, ViewMut, add_scaled, dispatch, tiles, update_twice,
+    values_twice,
 };
 
 use super::linear::{Place, TILE_ROWS};
 use super::matrix_gradients::{Factor, MatrixGradient, add_matrix_gradients};
 use super::norm;
-use super::pieces::{gather, gather_rows};
 use super::tile::Tile;
 use crate::loader::{Linear, Training};
 use crate::model::Model;
-use crate::waiting::{Checksummed, add_parts};
 
 /// A loop that adds to a [`VectorSum`] begins a tile at most so far after the oldest one that is unfinished.
 pub(super) const LEAD_TILES: usize = 32;
@@ -109,34 +107,11 @@ impl Columns {
         }
     }
 
-    /// Moves the matrices out.
-    fn take(&self) -> Self {
-        fn take<Matrix: Default>(all: &[RwLock<Matrix>]) -> Vec<RwLock<Matrix>> {
-            all.iter().map(|it| std::mem::take(&mut *it.write()).into()).collect()
-        }
-        Self { packed: take(&self.packed).into(), plain: take(&self.plain), ..*self }
-    }
-
-    /// Adds the matrices of a `later` piece to those that have been [taken](Self::take).
-    fn append(&mut self, later: Self) {
-        let packed = Arc::into_inner(later.packed).expect("nobody else holds them");
-        Arc::get_mut(&mut self.packed).expect("nobody else holds them").extend(packed);
-        self.plain.extend(later.plain);
-    }
-
     /// What was packed for a tile, in a model with adapters.
     pub fn read<'a>(&self, model: &Model, tile: &Tile, room: &'a mut Matrix) -> ViewMut<'a> {
         let mut rows = room.shaped(tile.height(), self.width);
         self.plain[tile.sequence].read().read(model.path(), tile.positions.start, rows.view_mut());
         rows
-    }
-}
-
-impl Checksummed for Vec<Columns> {
-    fn add_to(&self, checksum: &mut Checksum) {
-        let packed = Vec::from_iter(self.iter().flat_map(|it| it.packed.iter()));
-        add_parts(&packed, |it| it.read().held_bytes(), |it, checksum| it.read().add_to(checksum), checksum);
-        self.iter().flat_map(|it| &it.plain).for_each(|it| it.read().add_to(checksum));
     }
 }
 
@@ -179,44 +154,6 @@ impl Model {
         tokens: usize,
         gradients: &[UnitGradient],
     ) {
-        match gradients {
-            [gradient] if gradient.is_in_piece() => self.gather_matrix_sums(sums, gradient),
-            _ => self.add_matrix_sums_now(sums, tokens, gradients),
-        }
-    }
-
-    /// Puts a piece's factors aside. The last piece adds the sums over all.
-    fn gather_matrix_sums(&self, sums: &[MatrixSum], gradient: &UnitGradient) {
-        let mut factors = Vec::<&Columns>::new();
-        let mut indexed = Vec::new();
-        for sum in sums.iter().filter(|it| !matches!(it.linear.training, Training::Nothing)) {
-            let indices = [sum.d_outputs, sum.inputs].map(|factor| {
-                let known = factors.iter().position(|&it| std::ptr::eq(it, factor));
-                factors.extend(known.is_none().then_some(factor));
-                known.unwrap_or(factors.len() - 1)
-            });
-            indexed.push((sum, indices));
-        }
-        let Some(place) = indexed.first().map(|(sum, _)| (sum.place.vector, sum.place.offset)) else {
-            return;
-        };
-        let Some(pieces) = gather(gradient, place, Vec::from_iter(factors.iter().map(|it| it.take()))) else {
-            return;
-        };
-        let joined = pieces.into_iter().reduce(|mut joined, later| {
-            joined.iter_mut().zip(later).for_each(|(factor, later)| factor.append(later));
-            joined
-        });
-        let joined = &joined.expect("the last piece is among them");
-        let sums = indexed.into_iter().map(|(&sum, [d_outputs, inputs])| MatrixSum {
-            d_outputs: &joined[d_outputs],
-            inputs: &joined[inputs],
-            ..sum
-        });
-        self.add_matrix_sums_now(&Vec::from_iter(sums), self.config.seq_len, std::slice::from_ref(gradient));
-    }
-
-    fn add_matrix_sums_now(&self, sums: &[MatrixSum], tokens: usize, gradients: &[UnitGradient]) {
         let (mut trained, mut by_adapter) = (Vec::new(), BTreeMap::new());
         for &sum in sums {
             match &sum.linear.training {
@@ -307,10 +244,8 @@ impl VectorSum {
         let PartialSum { mut values, early, of_tiles, .. } = self.0.into_inner();
         assert!(early.is_empty());
         if !of_tiles.is_empty() {
-            let rows = Vec::from_iter(of_tiles.into_values()).concat();
-            let Some([rows]) = gather_rows(gradient, (stage, offset), [&rows]) else { return };
             values = values_twice(|| {
-                rows.chunks(values.len()).fold(values.clone(), |mut sums, row| {
+                of_tiles.values().fold(values.clone(), |mut sums, row| {
                     sums.iter_mut().zip(row).for_each(|(sum, term)| *sum += term);
                     sums
                 })

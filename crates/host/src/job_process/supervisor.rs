@@ -15,7 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStore, JobWrites};
 use trimtab_job::Job;
-use trimtab_net::collectives::MeshListener;
+use trimtab_net::collectives::{MeshListener, patience_among};
+use trimtab_protocol::vitals::PROCESS_IS_FROZEN;
 use trimtab_protocol::{
     Assignment, BEATS_PER_TIMEOUT, Fault, GenerationId, Order, Preparation, Report, Role,
 };
@@ -23,8 +24,6 @@ use trimtab_protocol::{
 use super::{FromJob, JobProcess, Starter, ToJob};
 use crate::recompute::Lender;
 
-/// A generation's threads end after their current task, which takes far less than a heartbeat's timeout.
-const STOP_TICKS: u32 = BEATS_PER_TIMEOUT;
 /// A process that has yet to send its first heartbeat may still be waiting for its program to be read from disk.
 const START_TICKS: u32 = 4 * BEATS_PER_TIMEOUT;
 /// Longer than a recovery takes.
@@ -63,7 +62,7 @@ struct Resident {
 
 enum State {
     Working(Working),
-    Stopping { ticks: u32 },
+    Stopping { ticks_left: u32 },
     Idle { ticks_left: u32 },
 }
 
@@ -189,7 +188,10 @@ impl Supervisor {
         {
             resident.earlier_calls.extend(working.started.take().map(|(mesh_id, calls, _)| (mesh_id, calls)));
             resident.process.send(ToJob::Order(order(working.generation.clone())));
-            resident.state = State::Stopping { ticks: 0 };
+            // Its threads end after their current task. A large job's take seconds, and its process may hold a finished step.
+            let patience = patience_among(working.hosts, self.starter.config.info.heartbeat_timeout);
+            let ticks_left = patience.div_duration_f64(self.ticks.period()).round() as u32;
+            resident.state = State::Stopping { ticks_left };
         }
     }
 
@@ -246,15 +248,15 @@ impl Supervisor {
         if resident.patience_ticks == 0 {
             tracing::warn!(job = %resident.job.0, "killing the job's process, which sends no heartbeats");
             resident.process.kill_now();
-            return self.kill(Fault::Stuck("the job's process is frozen, or gets no processor time".into()));
+            return self.kill(Fault::Stuck(PROCESS_IS_FROZEN.into()));
         }
         match &mut resident.state {
             State::Working(_) => {}
-            State::Stopping { ticks } if *ticks == STOP_TICKS => {
+            State::Stopping { ticks_left: 0 } => {
                 tracing::warn!(job = %resident.job.0, "killing the job's process, which does not stop");
                 self.resident = None;
             }
-            State::Stopping { ticks } => *ticks += 1,
+            State::Stopping { ticks_left } => *ticks_left -= 1,
             State::Idle { ticks_left: 0 } => self.resident = None,
             State::Idle { ticks_left } => *ticks_left -= 1,
         }

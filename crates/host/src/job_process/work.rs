@@ -17,7 +17,9 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use trimtab_checkpoint::files::{BlobStore, FileClient, Peer};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_net::collectives::{Mesh, MeshListener};
-use trimtab_protocol::{BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order, Report};
+use trimtab_protocol::{
+    Assignment, BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order, Report,
+};
 use trimtab_train::{Compute, Lots, Resident};
 
 use super::{Channels, FromJob, JobConfig, MeshCall, ToJob};
@@ -49,6 +51,10 @@ pub(crate) struct Host {
 }
 
 impl Host {
+    pub fn files_for(&self, assignment: &Assignment) -> FileClient {
+        self.files.among(assignment.members.len())
+    }
+
     pub fn join_mesh(&self, id: u128, rank: usize, members: &[Peer]) -> Mesh {
         let (JobConfig { endpoint, info, .. }, addresses) =
             (&self.config, members.iter().map(|it| it.address.to_string()));
@@ -193,7 +199,7 @@ impl Generations {
     }
 
     fn interrupt(&mut self) -> impl Future<Output = FromJob> + use<> {
-        if let Some(Work { reporter, lot, task, .. }) = self.current.take_if(|work| work.lot.open.is_open()) {
+        if let Some(Work { reporter, lot, task, .. }) = self.current.take_if(|work| work.lot.can_go_on()) {
             *self.host.winding_up.lock() =
                 reporter.assignment.get().map(|it| WindingUp::begin(it, lot, task));
         }

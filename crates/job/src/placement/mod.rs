@@ -43,7 +43,7 @@ pub use load::LoadModel;
 pub use memory::{PLANNED_ONE_IN_MIN, unsettled_bytes_max};
 pub use owners::OwnerHint;
 pub use pipeline::{Part, Pipeline};
-pub use postponed::postponed_bytes_wanted;
+pub use postponed::{POSTPONED_CHUNKS, postponed_bytes_wanted};
 pub use resident::resident_bytes;
 pub use saving::{ROLLBACK_STEPS_MAX, SavePlan, stable_disk_bytes};
 pub use schedule::{Done, LOAD_MAX, Schedule, TokenHolder, TokenHolders};

@@ -4,7 +4,7 @@ use super::Placement;
 use crate::Job;
 
 /// A host's gaps are seldom longer than the weights' gradients of so many token chunks in one layer.
-const POSTPONED_CHUNKS: usize = 3;
+pub const POSTPONED_CHUNKS: usize = 3;
 /// The factors of a very small model are mostly padding.
 const POSTPONED_BYTES_MIN: usize = 1 << 20;
 

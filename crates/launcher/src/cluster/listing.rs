@@ -15,6 +15,9 @@ pub struct Listing {
     pub url: String,
     /// Every server.
     pub urls: Vec<String>,
+    /// The file of the authority that a script must trust, unless that is a public one.
+    #[serde(default)]
+    pub ca: Option<std::path::PathBuf>,
     /// The administrator's.
     pub token: String,
     pub processes: Vec<Process>,

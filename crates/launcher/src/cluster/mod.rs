@@ -28,4 +28,6 @@ pub use folder::{Folder, create_private, write_private};
 pub use layout::{Layout, Lifetime, find_program};
 pub use processes::Role;
 pub use readiness::{Access, HostList, KnownHost, Missing};
-pub use settings::{ApiTlsArgs, Encryption, EtcdTlsArgs, LocalSettings, NamedPython, Settings, Store};
+pub use settings::{
+    ALLOW_PLAIN_HTTP, ApiTlsArgs, Encryption, EtcdTlsArgs, LocalSettings, NamedPython, Settings, Store,
+};

@@ -279,6 +279,8 @@ impl Layout {
             let own = certificates::api_files(folder);
             argv.path("--tls-certificate", &own.certificate).path("--tls-key", &own.key);
             argv.path("--tls-ca", &own.authority).switch("--tls-optional", true);
+            // A server that is started by hand from `cluster.json` must serve the address in that file.
+            argv.switch("--allow-plain-http", super::settings::allows_plain_http());
         }
         match self.store() {
             Store::Embedded => {}

@@ -10,6 +10,7 @@ use trimtab_net::awake::Stopwatch;
 
 use super::backend::are_all_stranded;
 use super::control::Running;
+use super::folder::Folder;
 use super::layout::{Layout, Lifetime};
 use super::listing::Listing;
 use super::processes::Role;
@@ -59,17 +60,31 @@ pub struct KnownHost {
 /// The hosts that the leader knows, or the reason that no server answers.
 pub type HostList = Result<Vec<KnownHost>, String>;
 
-impl Running {
-    /// With these, a client sends its token only to a server that has the cluster's certificate.
-    pub fn access(&self) -> Access {
-        let (mut urls, mut authority) = (self.layout.api_urls(), self.layout.settings.tls.tls_ca.clone());
-        let own = certificates::api_files(&self.folder).authority;
+impl Layout {
+    fn access(&self, folder: &Folder) -> Access {
+        let (mut urls, mut authority) = (self.api_urls(), self.settings.tls.tls_ca.clone());
+        let own = certificates::api_files(folder).authority;
         // A cluster that an earlier version started has none, until its next start.
-        if self.layout.settings.tls.tls_certificate.is_none() && own.exists() {
+        if self.settings.tls.tls_certificate.is_none() && own.exists() {
             urls.iter_mut().for_each(|url| *url = url.replacen("http:", "https:", 1));
             authority = Some(own);
         }
         Access { urls, authority }
+    }
+
+    /// What scripts are told to use. It is plain HTTP only for a cluster that was started so as to take tokens in it.
+    pub fn access_of_scripts(&self, folder: &Folder) -> Access {
+        match super::settings::allows_plain_http() {
+            true => Access { urls: self.api_urls(), ..self.access(folder) },
+            false => self.access(folder),
+        }
+    }
+}
+
+impl Running {
+    /// With these, a client sends its token only to a server that has the cluster's certificate.
+    pub fn access(&self) -> Access {
+        self.layout.access(&self.folder)
     }
 
     /// Where the dashboard is, and how to sign in. The token itself is never printed.

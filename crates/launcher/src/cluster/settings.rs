@@ -9,6 +9,15 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use trimtab_metastore::EtcdTls;
 
+/// The variable that makes a server accept tokens in plain HTTP. A cluster's servers inherit it, and its folder does not keep it.
+pub const ALLOW_PLAIN_HTTP: &str = "TRIMTAB_ALLOW_PLAIN_HTTP";
+
+/// Reads that variable as a server's flag does.
+pub(super) fn allows_plain_http() -> bool {
+    let is_false = |it: &str| ["", "0", "n", "no", "f", "false", "off"].contains(&&*it.to_lowercase());
+    std::env::var(ALLOW_PLAIN_HTTP).is_ok_and(|it| !is_false(&it))
+}
+
 /// The choices that `run` and `cluster up` share.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, clap::Args)]
 #[serde(default)]

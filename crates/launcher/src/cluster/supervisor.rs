@@ -292,10 +292,10 @@ impl Supervisor {
     fn write_listing(&self) -> std::io::Result<()> {
         // A server that has restarted has read this file again.
         let token = std::fs::read_to_string(self.folder.token())?.trim().to_owned();
-        let urls = self.layout.api_urls();
+        let super::Access { urls, authority } = self.layout.access_of_scripts(&self.folder);
         let processes =
             self.parts.iter().map(|part| part.process.clone()).filter(|it| it.pid.is_some()).collect();
-        Listing { url: urls[self.server].clone(), urls, token, processes }.write(&self.folder)
+        Listing { url: urls[self.server].clone(), urls, ca: authority, token, processes }.write(&self.folder)
     }
 }
 

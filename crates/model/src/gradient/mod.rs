@@ -11,16 +11,14 @@
 //! - [`ChunkGradient::bound`] is at least the magnitude of every partial sum, in any order. While it is below 2^31
 //!   nothing has wrapped. It depends on the units alone, so whether a step overflows does not depend on the hosts.
 
-mod aside;
 mod postponed;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-pub use aside::Aside;
 use parking_lot::Mutex;
-pub use postponed::{Addition, Allowance, Claim, Postponed};
+pub use postponed::{Addition, Allowance, Claim, Lender, Postponed};
 use trimtab_numerics::{Path, View, add_rounded, checksum_of_sums, prefetch_during_products};
 
 /// Consecutive parameters of a chunk that share a scale. A chunk's last block may be short.
@@ -83,6 +81,21 @@ impl GradientSums {
         Self { chunks: chunks.into_iter().map(chunk).collect() }
     }
 
+    /// Has the system back a chunk's sums with memory, which the first unit that adds to them would otherwise wait for.
+    pub fn reserve(&self, chunk: usize) {
+        let ChunkSums { parameters, factors, gradient, .. } = &self.chunks[chunk];
+        if factors.is_empty() || gradient.lock().sums.capacity() > 0 {
+            return;
+        }
+        // Zeros would come from the allocator untouched.
+        let mut room = std::hint::black_box(vec![1; *parameters]);
+        room.clear();
+        let sums = &mut gradient.lock().sums;
+        if sums.is_empty() {
+            *sums = room;
+        }
+    }
+
     /// Removes and returns what has been added to a chunk.
     pub fn take(&self, chunk: usize) -> ChunkGradient {
         std::mem::take(&mut self.chunks[chunk].gradient.lock())
@@ -112,8 +125,6 @@ pub struct UnitGradient<'a> {
     /// Only while [`Self::postponing`] runs.
     allowance: Option<Arc<Allowance>>,
     postponed: Mutex<Vec<Addition>>,
-    /// Only while [`Self::in_piece`] runs.
-    piece: Option<aside::InPiece>,
 }
 
 impl<'a> UnitGradient<'a> {
@@ -129,7 +140,6 @@ impl<'a> UnitGradient<'a> {
             checksum: None,
             allowance: None,
             postponed: Mutex::default(),
-            piece: None,
         }
     }
 
@@ -186,7 +196,6 @@ impl<'a> UnitGradient<'a> {
 
     /// Adds `tile` to a vector. Its first value belongs at `offset`, and its rows are `stride` apart.
     pub fn add(&self, vector: usize, offset: usize, stride: usize, tile: View) {
-        assert!(self.piece.as_ref().is_none_or(|it| it.is_last), "only a unit's last piece adds");
         if let Some(checksum) = &self.checksum {
             checksum.fetch_add(checksum_of_tile(self.path, vector, offset, stride, tile), Relaxed);
         }

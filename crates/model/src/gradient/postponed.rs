@@ -14,19 +14,41 @@ use super::{GradientSums, SuspendedGradient, UnitGradient};
 /// Each call adds a millisecond's worth of a gradient at most, and returns whether that was the last.
 pub type Addition = Box<dyn FnMut(&UnitGradient) -> bool + Send>;
 
+/// Has memory that an [`Allowance`] can borrow once its own is used up.
+pub trait Lender: Send + Sync {
+    /// Returns whether it has lent them.
+    fn lend(&self, bytes: u64) -> bool;
+
+    /// Call it when those are free again.
+    fn take_back(&self, bytes: u64);
+}
+
 /// The memory that postponed additions may hold.
 pub struct Allowance {
     left_bytes: AtomicU64,
     claims: AtomicU64,
+    lender: Option<Arc<dyn Lender>>,
 }
 
 impl Allowance {
     /// With 0, nothing is postponed.
     pub fn new(bytes: u64) -> Arc<Self> {
-        Arc::new(Self { left_bytes: bytes.into(), claims: 0.into() })
+        Arc::new(Self { left_bytes: bytes.into(), claims: 0.into(), lender: None })
     }
 
-    /// What no addition holds at this moment.
+    /// One that can also borrow.
+    pub fn with_lender(bytes: u64, lender: Arc<dyn Lender>) -> Arc<Self> {
+        Arc::new(Self { left_bytes: bytes.into(), claims: 0.into(), lender: Some(lender) })
+    }
+
+    fn claim(self: &Arc<Self>, bytes: u64) -> Option<Claim> {
+        let is_own = self.left_bytes.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).is_ok();
+        let lender = if is_own { None } else { Some(self.lender.clone().filter(|it| it.lend(bytes))?) };
+        self.claims.fetch_add(1, Relaxed);
+        Some(Claim { allowance: self.clone(), bytes, lender })
+    }
+
+    /// What no addition holds of its own memory at this moment.
     pub fn left_bytes(&self) -> u64 {
         self.left_bytes.load(Relaxed)
     }
@@ -38,11 +60,18 @@ impl Allowance {
 }
 
 /// Some of an [`Allowance`], until it is dropped.
-pub struct Claim(Arc<Allowance>, u64);
+pub struct Claim {
+    allowance: Arc<Allowance>,
+    bytes: u64,
+    lender: Option<Arc<dyn Lender>>,
+}
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.0.left_bytes.fetch_add(self.1, Relaxed);
+        match &self.lender {
+            Some(lender) => lender.take_back(self.bytes),
+            None => _ = self.allowance.left_bytes.fetch_add(self.bytes, Relaxed),
+        }
     }
 }
 
@@ -85,13 +114,10 @@ impl UnitGradient<'_> {
         bytes: impl FnOnce() -> usize,
         additions: impl FnOnce(Claim) -> Vec<Addition>,
     ) -> bool {
-        let allowance = self.allowance.as_ref().filter(|it| it.left_bytes() > 0 && self.checksum.is_none());
-        let Some((allowance, bytes)) = allowance.map(|it| (it, bytes() as u64)) else { return false };
-        if allowance.left_bytes.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)).is_err() {
-            return false;
-        }
-        allowance.claims.fetch_add(1, Relaxed);
-        let additions = additions(Claim(allowance.clone(), bytes));
+        let may_have_room = |it: &&Arc<Allowance>| it.left_bytes() > 0 || it.lender.is_some();
+        let allowance = self.allowance.as_ref().filter(may_have_room).filter(|_| self.checksum.is_none());
+        let Some(claim) = allowance.and_then(|it| it.claim(bytes() as u64)) else { return false };
+        let additions = additions(claim);
         self.postponed.lock().extend(additions);
         true
     }

@@ -44,6 +44,8 @@ pub struct TorchJob {
     pub overrides_choices: bool,
     /// Whether the balance controller changes the routers' bias.
     pub moves_bias: bool,
+    /// As [`NativeJob::fits_offsets`](crate::NativeJob::fits_offsets).
+    pub fits_offsets: bool,
     /// What the rows that travel to the experts are rounded to.
     pub row_precision: RowPrecision,
     /// Only the client's trial has this.

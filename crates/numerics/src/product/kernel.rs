@@ -139,7 +139,7 @@ impl<const TRANSPOSED: bool> Block<'_, TRANSPOSED> {
         assert!((ROWS - 1) * row_step + (self.words - 1) * word_step < left.len());
         assert!((self.words - 1) * PANEL + tile_width <= right.len());
         assert!((ROWS - 1) * stride + tile_width <= out.len() && ROWS * tile_width <= first_run.len());
-        let (out, first_run, mut differences) = (out.as_mut_ptr(), first_run.as_mut_ptr(), 0);
+        let (out, first_run, mut agree) = (out.as_mut_ptr(), first_run.as_mut_ptr(), true);
         // The compiler cannot count the runs, and each has its own copy of the addresses.
         let runs = [
             (left.as_ptr(), right.as_ptr(), first_run, tile_width),
@@ -188,10 +188,10 @@ impl<const TRANSPOSED: bool> Block<'_, TRANSPOSED> {
                             found = found.or_difference(first, sums[row][vector]);
                         }
                     }
-                    differences = found.largest_bits();
+                    agree = found.is_clear();
                 }
             }
         }
-        differences == 0
+        agree
     }
 }

@@ -264,6 +264,11 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
+    fn is_clear(self) -> bool {
+        unsafe { _mm512_test_epi32_mask(self.bits(), self.bits()) == 0 }
+    }
+
+    #[inline(always)]
     fn sign_bits(self) -> u16 {
         unsafe { _mm512_movepi32_mask(self.bits()) }
     }

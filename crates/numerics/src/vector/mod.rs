@@ -186,6 +186,12 @@ pub trait Vector:
         self
     }
 
+    /// Whether no bit is set.
+    #[inline(always)]
+    fn is_clear(self) -> bool {
+        self.largest_bits() == 0
+    }
+
     /// The larger of the two magnitudes. A NaN may be lost.
     #[inline(always)]
     fn larger_magnitude(self, other: Self) -> Self {

@@ -100,8 +100,10 @@ impl ClientError {
 #[derive(Clone)]
 pub(super) struct Transport {
     http: reqwest::Client,
-    /// It trusts the authority that a server with a plain URL has named.
+    /// It trusts the authority that a server has named.
     pool_http: Arc<Mutex<Option<reqwest::Client>>>,
+    /// Whether a server with an `https://` URL is asked for that too, since it may be a local cluster's.
+    learns_authority: bool,
     sends_plain_http: bool,
     urls: Arc<[Url]>,
     /// The server that answered last, as an index into `urls`.
@@ -145,14 +147,25 @@ impl Transport {
             return Err(ClientError::Settings("TRIMTAB_TOKEN is not a token; copy it again".into()));
         }
         let needs_tls = urls.iter().any(|url| url.scheme() == "https");
-        let http = http_client(if needs_tls {
-            Trust::in_file(config.authority.as_deref())?
-        } else {
-            Trust::Nobody
-        })?;
+        let learns_authority = config.authority.is_none() && urls.iter().all(is_on_loopback);
+        let trust = if needs_tls { Trust::in_file(config.authority.as_deref())? } else { Trust::Nobody };
+        let http = match http_client(trust) {
+            Err(_) if learns_authority => http_client(Trust::Nobody),
+            other => other,
+        }?;
         let (ClientConfig { token, sends_plain_http, .. }, (pool_http, preferred, revision)) =
             (config, Default::default());
-        Ok(Self { http, pool_http, sends_plain_http, urls, preferred, revision, token, timeout })
+        Ok(Self {
+            http,
+            pool_http,
+            learns_authority,
+            sends_plain_http,
+            urls,
+            preferred,
+            revision,
+            token,
+            timeout,
+        })
     }
 
     /// The body of the first successful answer to `call`, which `complete` gives its query or body.
@@ -325,7 +338,9 @@ impl Transport {
         limit: Duration,
     ) -> Result<RequestBuilder, AttemptError> {
         let (mut url, mut http) = (self.url(server, path), self.http.clone());
-        if url.scheme() == "http" && !self.sends_plain_http {
+        let asks_for_authority =
+            if url.scheme() == "http" { !self.sends_plain_http } else { self.learns_authority };
+        if asks_for_authority {
             let known = self.pool_http.lock().clone();
             http = match known {
                 Some(http) => http,
@@ -347,8 +362,22 @@ impl Transport {
     /// As in kubeadm's discovery, the answer is signed with the token, so it does not matter who passes it on.
     async fn learn_authority(&self, server: usize, limit: Duration) -> Result<reqwest::Client, AttemptError> {
         let query = AuthorityQuery { token_id: token::id_of(&self.token.hash()).to_string() };
-        let SignedAuthority { authority, signature } =
-            get_json(self.http.get(self.url(server, &["authority"])).query(&query), limit).await?;
+        let url = self.url(server, &["authority"]);
+        let ask = async |http: &reqwest::Client| get_json(http.get(url.clone()).query(&query), limit).await;
+        let SignedAuthority { authority, signature } = match ask(&self.http).await {
+            answer if url.scheme() == "http" => answer?,
+            Err(untrusted @ AttemptError::Final(ClientError::Settings(_))) => {
+                match ask(&http_client(Trust::Anybody).map_err(AttemptError::Final)?).await {
+                    Err(AttemptError::Final(ClientError::Refused { status: 404, .. })) => {
+                        return Err(untrusted);
+                    }
+                    answer => answer?,
+                }
+            }
+            Err(outage @ AttemptError::Transient(_)) => return Err(outage),
+            // The system vouches for the server.
+            _ => return Ok(self.pool_http.lock().insert(self.http.clone()).clone()),
+        };
         if signature.parse().ok() != Some(token::sign(&self.token.hash(), &authority)) {
             return Err(AttemptError::Transient(
                 "whoever listens there does not know this token, and is not sent it".into(),
@@ -430,6 +459,8 @@ pub(crate) fn cryptography() -> Arc<CryptoProvider> {
 pub(crate) enum Trust<'a> {
     /// None, since it speaks no TLS. Loading the system's certificates takes longer than a request, and some machines have none.
     Nobody,
+    /// All, so it must be sent nothing secret.
+    Anybody,
     /// Those for whose names a public authority vouches.
     System,
     /// Those for whose names one of these does.
@@ -454,6 +485,7 @@ pub(crate) fn http_client(trust: Trust<'_>) -> Result<reqwest::Client, ClientErr
         .connect_timeout(CONNECT_TIMEOUT);
     let builder = match trust {
         Trust::Nobody => builder.tls_certs_only([]),
+        Trust::Anybody => builder.tls_certs_only([]).tls_danger_accept_invalid_certs(true),
         Trust::System => builder,
         Trust::Private(authorities) => builder.tls_certs_only(authorities),
         Trust::Pool(pem) => builder
@@ -475,15 +507,18 @@ fn read_authority(path: &Path) -> Result<Vec<Certificate>, ClientError> {
     })
 }
 
+fn is_on_loopback(url: &Url) -> bool {
+    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
+}
+
 /// Parses a server's URL, and refuses one to which a token would travel in the clear.
 pub(crate) fn safe_url(text: &str) -> Result<Url, ClientError> {
     let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
     let url = url.ok_or_else(|| {
         ClientError::Settings(format!("`{text}` is not a server's URL, such as https://pool.example:7400"))
     })?;
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    let is_loopback = host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback());
-    if url.scheme() == "http" && !is_loopback {
+    if url.scheme() == "http" && !is_on_loopback(&url) {
         return Err(ClientError::Settings(format!("{text} would send the token in the clear; use https://")));
     }
     Ok(url)

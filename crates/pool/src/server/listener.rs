@@ -46,11 +46,11 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 const CONNECTION_AGE_MAX: Duration = Duration::from_secs(3600);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Serves `router` until dropped. It returns only if its thread cannot start, or has crashed.
+/// Serves `router` over TLS, and `plain` without it, until dropped. It returns only if its thread cannot start, or has crashed.
 pub(super) async fn serve(
     listener: TcpListener,
     tls: watch::Receiver<Tls>,
-    allows_plain: bool,
+    plain: Option<Router>,
     router: Router,
 ) -> std::io::Error {
     let (runtime, (mut running, ended)) = (Handle::current(), oneshot::channel::<()>());
@@ -58,7 +58,7 @@ pub(super) async fn serve(
         runtime.block_on(LocalSet::new().run_until(async {
             tokio::select! {
                 () = running.closed() => {}
-                _ = spawn_local(accept(listener, tls, allows_plain, router, CONNECTIONS_MAX)) => {}
+                _ = spawn_local(accept(listener, tls, plain, router, CONNECTIONS_MAX)) => {}
             }
         }));
     };
@@ -75,7 +75,7 @@ type IsProven = Arc<AtomicBool>;
 async fn accept(
     listener: TcpListener,
     tls: watch::Receiver<Tls>,
-    allows_plain: bool,
+    plain: Option<Router>,
     router: Router,
     connections_max: usize,
 ) -> ! {
@@ -92,7 +92,7 @@ async fn accept(
                     connections.join_next().await;
                 }
                 let (acceptor, is_proven) = (tls.borrow().acceptor.clone(), IsProven::default());
-                let serving = open(stream, acceptor, allows_plain, router.clone(), is_proven.clone());
+                let serving = open(stream, acceptor, plain.clone(), router.clone(), is_proven.clone());
                 unproven.push((
                     peer.ip(),
                     is_proven,
@@ -116,13 +116,19 @@ fn oldest_of_the_busiest(addresses: impl Iterator<Item = IpAddr>) -> Option<usiz
     counts.into_values().max().map(|(_, first)| first.0)
 }
 
-async fn open(stream: TcpStream, tls: TlsAcceptor, allows_plain: bool, router: Router, is_proven: IsProven) {
+async fn open(
+    stream: TcpStream,
+    tls: TlsAcceptor,
+    plain: Option<Router>,
+    router: Router,
+    is_proven: IsProven,
+) {
     let _ = stream.set_nodelay(true);
     let mut first = [0];
     let Ok(Ok(1)) = timeout(OPENING_TIMEOUT, stream.peek(&mut first)).await else { return };
     let stream = with_write_timeout(stream);
-    if allows_plain && first != [TLS_HANDSHAKE] {
-        return serve_http(stream, router, is_proven).await;
+    if let Some(plain) = plain.filter(|_| first != [TLS_HANDSHAKE]) {
+        return serve_http(stream, plain, is_proven).await;
     }
     if let Ok(Ok(stream)) = timeout(OPENING_TIMEOUT, tls.accept(stream)).await {
         serve_http(stream, router, is_proven).await;
@@ -185,7 +191,7 @@ mod tests {
         tokio::spawn(serve(
             listener,
             watch::channel(Tls::derive(&trimtab_net::Secret::generate()).unwrap()).1,
-            true,
+            Some(router.clone()),
             router,
         ));
         client.write_all(b"GET / HTTP/1.1\r\nHost: pool\r\nConnection: close\r\n\r\n").await.unwrap();
@@ -221,7 +227,7 @@ mod tests {
             ask(&mut earlier).await;
         };
         let tasks = LocalSet::new();
-        tasks.spawn_local(accept(listener, watch::channel(tls).1, true, router, 4));
+        tasks.spawn_local(accept(listener, watch::channel(tls).1, Some(router.clone()), router, 4));
         tasks.run_until(timeout(Duration::from_secs(60), clients)).await.unwrap();
         let [near, far] = [[127, 0, 0, 1], [127, 0, 0, 2]].map(IpAddr::from);
         assert_eq!(oldest_of_the_busiest([near, far, far].into_iter()), Some(1));

@@ -46,7 +46,7 @@ use std::time::Duration;
 pub use admission::check_room;
 pub use estimate::estimate;
 pub use routes::openapi;
-pub use tls::TlsFiles;
+pub use tls::{TlsFiles, derived_authority};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -75,6 +75,8 @@ pub struct ApiConfig {
     pub listen: SocketAddr,
     /// The server's certificate.
     pub tls: Option<TlsFiles>,
+    /// Whether a token is accepted in plain HTTP, where that is served.
+    pub takes_plain_tokens: bool,
     /// The same on every server of a pool, and on no other.
     pub secret: Secret,
     /// The token of the user `admin`; the same on every server of a pool.
@@ -197,5 +199,10 @@ async fn run(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), Serve
     let _adding_copies = AbortOnDropHandle::new(tokio::spawn(second_copy::keep_adding(server.clone())));
     let listener = TcpListener::bind(config.listen).await.map_err(cannot_listen)?;
     let allows_plain = is_on_loopback && config.tls.is_none_or(|tls| tls.is_optional);
-    Err(cannot_listen(listener::serve(listener, tls, allows_plain, routes::router(server)).await))
+    let router = routes::router(server);
+    let plain = allows_plain.then(|| match config.takes_plain_tokens {
+        true => router.clone(),
+        false => router.clone().layer(axum::middleware::from_fn(tls::refuse_tokens)),
+    });
+    Err(cannot_listen(listener::serve(listener, tls, plain, router).await))
 }

@@ -64,7 +64,8 @@ pub(super) fn summarize(records: &[StepRecord], forked_at: u64) -> Option<Recent
     Some(Recent {
         // A fork has none of its parent's earlier steps.
         spike: spike.map(|it| Spike { kept_step: it.kept_step.filter(|&step| step >= forked_at), ..it }),
-        skipped_updates: records.iter().filter(|record| record.update_skipped).count(),
+        // A first step is no outlier. It makes no update only in a job that only evaluates.
+        skipped_updates: records.iter().filter(|record| record.update_skipped && record.step > 1).count(),
         from_step: first.step,
         to_step: last.step,
         loss: last.loss,

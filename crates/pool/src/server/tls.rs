@@ -4,6 +4,7 @@
 //! - Files that are replaced take effect for new connections, without a restart.
 //! - While they cannot be used, as between the writes of a certificate and its key, the last good ones stay in use.
 //! - No connection waits for them to be read.
+//! - By default no request that has a token succeeds in plain HTTP. So no working script sends one to whoever takes the port.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,7 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{Request, State};
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::Response;
 use rcgen::{CertificateParams, KeyPair};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -19,6 +23,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 use trimtab_net::Secret;
 
+use super::dashboard::is_for_a_ticket;
 use super::error::{ApiError, Query, Reply};
 use super::users::stranger;
 use super::{ServeError, Server};
@@ -68,6 +73,24 @@ impl Tls {
             acceptor: acceptor(vec![certificate.into()], key).expect("the key is the certificate's"),
         })
     }
+}
+
+/// The PEM certificate by which `curl` knows, as `localhost`, a server of this pool that was given none.
+pub fn derived_authority(secret: &Secret) -> Result<String, ServeError> {
+    Ok(Tls::derive(secret)?.authority.unwrap_or_default())
+}
+
+/// For plain HTTP, which then neither takes a token nor asks for one. The dashboard's page has checks of its own.
+pub(super) async fn refuse_tokens(request: Request, next: Next) -> Result<Response, ApiError> {
+    if request.headers().contains_key(header::AUTHORIZATION) && !is_for_a_ticket(&request) {
+        return Err(ApiError::forbidden(
+            "a token is not accepted in plain HTTP, since another account could take this port and read it; use https:// with \
+             the pool's api-ca.pem, or start the pool with TRIMTAB_ALLOW_PLAIN_HTTP=1 if you trust all accounts of its machine",
+        ));
+    }
+    let mut response = next.run(request).await;
+    response.headers_mut().remove(header::WWW_AUTHENTICATE);
+    Ok(response)
 }
 
 impl From<ClientError> for ServeError {

@@ -8,7 +8,7 @@
 //! The [ledger] decides that, and the [book] has them routed as before.
 //!
 //! Invariant: at most a window of runs is in flight, and the replicas of each span together have room for so many. A run
-//! therefore waits for room only just after a loss.
+//! therefore waits for room only just after a loss, or until a replica has added the gradients to which it has lent that room.
 
 mod bids;
 mod book;
@@ -55,6 +55,8 @@ use crate::{OpenLot, TrainError};
 
 /// A visit's operations for each multiply-add of its forward pass.
 const FLOP_PER_MAC: f64 = 6.0;
+/// The part of a visit's work that it can postpone.
+const POSTPONED_SHARE: f64 = 0.25;
 
 /// What an earlier pass of the same key has left. Only the steward needs it.
 #[derive(Default)]
@@ -243,6 +245,12 @@ impl Dealing {
         left.into_iter().for_each(|visit| self.give_up(visit, true));
     }
 
+    /// Whether this host's visits may add to a bucket.
+    pub fn adds_to(&self, context: &Context, bucket: Bucket) -> bool {
+        let mut layers = layers_adding_to(context.model(), bucket);
+        layers.any(|layer| self.spans[context.holders.span_of(layer)].position.is_some())
+    }
+
     /// How often this host's visits pass a bucket. That is known once their spans have every microbatch.
     pub async fn passes(&self, context: &Context, bucket: Bucket) -> usize {
         if planted(Bug::SumsLeaveBeforeTheLastVisit) {
@@ -300,10 +308,27 @@ impl Dealing {
         let seconds_per_mac = self.standing.lock().pace.seconds_per_mac().unwrap_or(ordinary);
         // Replays raise the load limit as other runs do.
         let turn = (span, number.checked_sub(1)? as usize);
+        let spare = &batch.context.spare;
+        let has_memory = spare.can_promise(self.least_bytes(batch, span, microbatch));
         let room = if self.is_gone(batch.context.rank) { 0 } else { replicas[(*position)?].room };
         let workload = &mut self.state.lock().workload;
         workload.is_short_handed = !self.gone.borrow().is_empty();
-        Some(workload.bid(turn, size, room, seconds_per_mac))
+        let bid = workload.bid(turn, size, if has_memory { room } else { 0 }, seconds_per_mac);
+        let postponed_s = spare.lent_chunks() * POSTPONED_SHARE * size.macs * seconds_per_mac;
+        Some(Bid { queue_s: bid.queue_s + postponed_s, ..bid })
+    }
+
+    /// The memory that a visit cannot do without.
+    fn least_bytes(&self, batch: &Batch, span: usize, microbatch: usize) -> u64 {
+        let tokens = batch.layout.sequences_in(microbatch) * batch.layout.seq_len;
+        let plan = batch.context.placement.parallelism.whole_layers.as_ref();
+        plan.map_or(0, |it| it.chunk_bytes(&self.spans[span].layers, tokens)[0])
+    }
+
+    /// Call it when the host's visits have changed.
+    fn promise_memory(&self, batch: &Batch, state: &State) {
+        let each = state.visits.values().map(|it| self.least_bytes(batch, it.span, it.run.microbatch));
+        batch.context.spare.promise(each.sum());
     }
 
     fn take(&self, batch: &Batch, visit: Visit) -> Result<(), TrainError> {
@@ -312,6 +337,7 @@ impl Dealing {
         self.arrivals.unbounded_send(visit.clone()).map_err(|_| garbled(visit.sender()))?;
         state.workload.take((span, run.number as usize), self.size(batch, span, run.microbatch));
         state.visits.insert(visit.key(), visit);
+        self.promise_memory(batch, state);
         self.report(Report::Taken { run, span, is_repeat })
     }
 

@@ -177,6 +177,7 @@ impl Dealing {
         self.advance(batch.context, visit.key(), None, is_counted);
         let state = &mut *self.state.lock();
         state.visits.remove(&visit.key());
+        self.promise_memory(batch, state);
         state.counted[span] += usize::from(is_counted);
         self.report(Report::Ended { run, span, is_whole })
     }

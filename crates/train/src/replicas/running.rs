@@ -10,7 +10,7 @@ use super::{LoadedModel, PackedSum, Replicas, add_packed_gradient, pack_gradient
 use crate::TrainError;
 use crate::context::Context;
 use crate::error::{TaskError, garbled};
-use crate::exec::{Phase, Task, URGENT};
+use crate::exec::{Phase, Priority, Task, URGENT};
 
 /// One held chunk's sums.
 pub(super) struct Running {
@@ -30,6 +30,16 @@ impl Replicas {
             }
         }
         false
+    }
+
+    /// Gets the memory for the bucket's sums while threads are idle. In a line, the first gradient would wait for it in every layer.
+    pub async fn reserve_sums(&self, context: &Context, model: &LoadedModel, bucket: Bucket) {
+        let mut held = Vec::new();
+        for &chunk in &self.routes[bucket.index()].held {
+            held.push(self.running(context, model, chunk).await);
+        }
+        let task = Task { priority: Priority::WhenIdle, ..urgent(Phase::Exchange, "reserve sums", bucket) };
+        context.pool.map(task, held, |it| it.sums.reserve(it.index)).await;
     }
 
     /// Packs the bucket's sums as they are. Also returns the threads' time for that.

@@ -10,16 +10,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use postcard::ser_flavors::Size;
+use serde::{Deserialize, Serialize, Serializer};
 use trimtab_checkpoint::sabotage::{Tamper, TamperSite};
 use trimtab_model::{
     Engine, EngineError, Examples, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights,
 };
-use trimtab_numerics::wire::RowFormat;
+use trimtab_numerics::wire::{RowFormat, SHARED_ROWS};
 
 use super::{ResultChecksum, Results, Sample, Sampling, Taken, Unit, from_bytes, to_bytes};
 use crate::batch::Direction;
-use crate::exec::encode;
 
 /// What a pass began with.
 #[derive(Serialize, Deserialize)]
@@ -33,10 +33,11 @@ struct Beginning {
 
 /// A call of the [`Pass`] method of the same name.
 #[derive(Serialize, Deserialize)]
-enum Call {
+enum Call<'a> {
     TakeHidden,
     PutHidden {
-        hidden_td: Bytes,
+        #[serde(borrow)]
+        hidden_td: Values<'a>,
     },
     Forward {
         layer: usize,
@@ -50,13 +51,13 @@ enum Call {
     },
     Gates,
     AddMoeOutput {
-        output_td: Bytes,
+        output_td: Values<'a>,
     },
     LossAndBackward,
     SideBackward,
     Backward {
         layer: usize,
-        d_inputs_td: Bytes,
+        d_inputs_td: Values<'a>,
         d_gates_tk: Bytes,
         aux_e: Option<Bytes>,
         bias_e: Option<Bytes>,
@@ -65,6 +66,22 @@ enum Call {
         first_token: u32,
         direction: Direction,
     },
+}
+
+/// A value for each token and column. They are most of a recording, so they are copied only into that.
+#[derive(Deserialize)]
+struct Values<'a>(&'a [u8]);
+
+impl<'a> Values<'a> {
+    fn of(values: &'a [f32]) -> Self {
+        Self(bytemuck::cast_slice(values))
+    }
+}
+
+impl Serialize for Values<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
 }
 
 struct Recording {
@@ -79,9 +96,13 @@ struct Recording {
 
 impl Recording {
     fn append(&mut self, value: &impl Serialize) {
-        let encoded = encode(value);
-        self.checksum.update(&encoded);
-        self.unsent.extend_from_slice(&encoded);
+        let size =
+            postcard::serialize_with_flavor(value, Size::default()).expect("plain data always encodes");
+        // The short calls that follow large values then fit without moving those.
+        self.unsent.reserve(size + size / 8);
+        let start = self.unsent.len();
+        postcard::to_io(value, &mut self.unsent).expect("plain data always encodes");
+        self.checksum.update(&self.unsent[start..]);
     }
 
     /// Where every unit is checked, keeping pace would double the activations in memory, so recordings leave whole.
@@ -138,7 +159,11 @@ impl CheckedPass {
         };
         let mut rows = format.encode_all(first_token, values_td);
         (self.tamper)(TamperSite::Calculation("the rounding of rows"), &mut rows);
-        self.checksum.iter_mut().for_each(|checksum| checksum.add_values(&format.decode_all(&rows)));
+        if let Some(checksum) = &mut self.checksum {
+            for run in rows.chunks(SHARED_ROWS * format.bytes()) {
+                checksum.add_values(&format.decode_all(run));
+            }
+        }
         rows
     }
 
@@ -157,7 +182,7 @@ impl CheckedPass {
         }
     }
 
-    fn record(&mut self, call: impl FnOnce() -> Call) {
+    fn record<'a>(&mut self, call: impl FnOnce() -> Call<'a>) {
         let Some(recording) = &mut self.recording else { return };
         let call = call();
         recording.append(&call);
@@ -212,7 +237,7 @@ impl Pass for CheckedPass {
     }
 
     fn put_hidden(&mut self, hidden_td: Vec<f32>) -> Result<(), EngineError> {
-        self.record(|| Call::PutHidden { hidden_td: to_bytes(&hidden_td) });
+        self.record(|| Call::PutHidden { hidden_td: Values::of(&hidden_td) });
         self.pass.put_hidden(hidden_td)
     }
 
@@ -270,7 +295,7 @@ impl Pass for CheckedPass {
     }
 
     fn add_moe_output(&mut self, output_td: &[f32]) -> Result<(), EngineError> {
-        self.record(|| Call::AddMoeOutput { output_td: to_bytes(output_td) });
+        self.record(|| Call::AddMoeOutput { output_td: Values::of(output_td) });
         self.pass.add_moe_output(output_td)
     }
 
@@ -305,7 +330,7 @@ impl Pass for CheckedPass {
     ) -> Result<(), EngineError> {
         self.record(|| Call::Backward {
             layer,
-            d_inputs_td: to_bytes(moe.d_inputs_td),
+            d_inputs_td: Values::of(moe.d_inputs_td),
             d_gates_tk: to_bytes(moe.d_gates_tk),
             aux_e: moe.aux_e.map(to_bytes),
             bias_e: moe.bias_e.map(to_bytes),
@@ -380,7 +405,7 @@ impl Replay {
         let Ok((call, rest)) = postcard::take_from_bytes(piece) else { return Ok(None) };
         let outcome = match call {
             Call::TakeHidden => pass.take_hidden().map(drop),
-            Call::PutHidden { hidden_td } => pass.put_hidden(from_bytes(&hidden_td)),
+            Call::PutHidden { hidden_td } => pass.put_hidden(from_bytes(hidden_td.0)),
             Call::Forward { layer } => {
                 *layer_at_hand = layer;
                 pass.forward(&stages[..=layer], layer)
@@ -398,14 +423,14 @@ impl Replay {
                 Ok(())
             }
             Call::Gates => pass.gates().map(drop),
-            Call::AddMoeOutput { output_td } => pass.add_moe_output(&from_bytes(&output_td)),
+            Call::AddMoeOutput { output_td } => pass.add_moe_output(&from_bytes(output_td.0)),
             Call::LossAndBackward => pass.loss_and_backward(stages, &mut UnitGradient::discarded()).map(drop),
             Call::SideBackward => {
                 pass.side_backward(stages, &mut UnitGradient::discarded());
                 Ok(())
             }
             Call::Backward { layer, d_inputs_td, d_gates_tk, aux_e, bias_e } => {
-                let (d_inputs_td, d_gates_tk) = (&from_bytes(&d_inputs_td), &from_bytes(&d_gates_tk));
+                let (d_inputs_td, d_gates_tk) = (&from_bytes(d_inputs_td.0), &from_bytes(&d_gates_tk));
                 let [aux_e, bias_e] = [aux_e, bias_e].map(|bytes| bytes.map(|bytes| from_bytes(&bytes)));
                 let moe = MoeGradient {
                     d_inputs_td,

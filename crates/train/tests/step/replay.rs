@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use trimtab_job::placement::Bucket;
 use trimtab_numerics::Random;
 
 use super::*;
+use crate::dealing::Units;
 use crate::exec::Address;
 
 const KEYS: [&str; 6] = [
@@ -164,6 +166,25 @@ async fn oracle(fixture: &Fixture) -> String {
     fixture.start(1, 0, None).await.step().await.unwrap().digest()
 }
 
+/// Compares a job's digest after random losses, and says whether the next generation has computed nothing.
+async fn is_spared(keys: &[&str], seed: u64, draw: impl Fn(u64, usize) -> usize) -> bool {
+    let fixture = fixture(keys);
+    let mut pool = Pool::new(&fixture, 9 + draw(20, 8), draw(21, 3));
+    let crossings = 2 * (pool.replicas().await.len() - 1) * fixture.job.batch_layout().microbatches;
+    let loss = |index| Loss {
+        victim: draw(30 + index, pool.lots.len()),
+        crossings: 1 + draw(40 + index, crossings),
+        fate: [Fate::Killed, Fate::Suspected, Fate::Leaves, Fate::LeavesLate(draw(60 + index, 9))]
+            [draw(50 + index, 4)],
+    };
+    let losses = Vec::from_iter((0..=draw(22, 3) as u64).map(loss));
+    println!("seed {seed}: {keys:?} on {} hosts with {losses:?}", pool.lots.len());
+    pool.lose(&losses, seed).await;
+    let (digest, was_spared) = pool.finish().await;
+    assert_eq!(digest, oracle(&fixture).await);
+    was_spared
+}
+
 /// `TRIMTAB_JOBS=2000` runs more of them.
 #[tokio::test]
 async fn random_jobs_keep_their_digest_whichever_hosts_are_lost_or_suspected_and_whenever() {
@@ -180,24 +201,14 @@ async fn random_jobs_keep_their_digest_whichever_hosts_are_lost_or_suspected_and
     let (jobs, mut survived) = (std::env::var("TRIMTAB_JOBS").map_or(24, |it| it.parse().unwrap()), 0);
     for seed in 0..jobs {
         let draw = |index, count: usize| Random::new(seed, "replay").bits(index) as usize % count;
-        let keys = Vec::from_iter(
+        let mut keys = Vec::from_iter(
             (0..).zip(choices).flat_map(|(at, of_key)| of_key[draw(at, of_key.len())]).copied(),
         );
-        let fixture = fixture(&keys);
-        let mut pool = Pool::new(&fixture, 9 + draw(20, 8), draw(21, 3));
-        let crossings = 2 * (pool.replicas().await.len() - 1) * fixture.job.batch_layout().microbatches;
-        let loss = |index| Loss {
-            victim: draw(30 + index, pool.lots.len()),
-            crossings: 1 + draw(40 + index, crossings),
-            fate: [Fate::Killed, Fate::Suspected, Fate::Leaves, Fate::LeavesLate(draw(60 + index, 9))]
-                [draw(50 + index, 4)],
-        };
-        let losses = Vec::from_iter((0..=draw(22, 3) as u64).map(loss));
-        println!("seed {seed}: {keys:?} on {} hosts with {losses:?}", pool.lots.len());
-        pool.lose(&losses, seed).await;
-        let (digest, was_spared) = pool.finish().await;
-        assert_eq!(digest, oracle(&fixture).await);
-        survived += u64::from(was_spared);
+        survived += u64::from(is_spared(&keys, seed, draw).await);
+        // A pass that checks so many units keeps no finished work, so only its digest is compared.
+        if keys.pop_if(|key| *key == "checks.one_in=32").is_some() {
+            is_spared(&[&keys[..], &["checks.one_in=16"]].concat(), seed, draw).await;
+        }
     }
     println!("{survived} of {jobs} were spared");
     assert!(2 * survived >= jobs, "{survived}");
@@ -315,4 +326,27 @@ async fn a_host_makes_up_for_its_excess_load_in_the_next_generation() {
     let record = pool.start().await.0.step().await.unwrap().record;
     assert!(record.layers.iter().all(|layer| layer.host_load["h5"] == 0));
     assert!((1.0..excess_rows).contains(&pool.lots[5].excess_rows()));
+}
+
+#[test]
+fn lists_are_refused_if_any_one_microbatch_is_missing_or_repeated_in_any_one_of_them() {
+    let model = fixture(&["model.layers=2", "model.tie_embeddings=true"]).job.description();
+    let stages = (0..model.stages.len()).map(|layer| (Bucket::Stage(layer).index(), layer));
+    let experts = (0..model.moe_layers()).map(|layer| (Bucket::Experts(layer).index(), layer));
+    let tied = (Bucket::Stage(model.head_stage).index(), model.moe_layers());
+    let keys = BTreeSet::from_iter(stages.chain(experts).chain([tied]));
+    let hosts =
+        [vec![0, 2], vec![3, 1]].map(|list| Units(keys.iter().map(|&key| (key, list.clone())).collect()));
+    assert_eq!(Units::check(&model, 4, hosts.iter()), Ok(()));
+    for (key, [host, place]) in
+        keys.iter().flat_map(|key| [[0, 0], [0, 1], [1, 0], [1, 1]].map(|it| (key, it)))
+    {
+        let (mut missing, mut repeated) = (hosts.clone(), hosts.clone());
+        let microbatch = missing[host].0.get_mut(key).unwrap().remove(place);
+        repeated[1 - host].0.get_mut(key).unwrap().push(microbatch);
+        for (lists, times) in [(missing, 0), (repeated, 2)] {
+            let refusal = Units::check(&model, 4, lists.iter()).unwrap_err();
+            assert!(refusal.ends_with(&format!("microbatch {microbatch} {times} times")), "{refusal}");
+        }
+    }
 }

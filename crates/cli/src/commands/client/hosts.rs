@@ -63,8 +63,12 @@ pub struct DrainArgs {
 pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
     if args.forget {
-        for id in &args.hosts {
-            match session.client.forget_host(id).await {
+        // The pool may be unable to confirm one of these until it has had the others, which give it back its majority.
+        let outcomes =
+            futures::future::join_all(args.hosts.iter().map(|id| session.client.forget_host(id))).await;
+        let mut first_error = None;
+        for (id, outcome) in args.hosts.iter().zip(outcomes) {
+            match outcome {
                 // It never joined, or the leader has no record of it. The folder may bind it to a machine even so.
                 Err(ClientError::Refused { status: 404, .. }) if session.unpin(id)? => {
                     let text = format_args!(
@@ -73,14 +77,15 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
                     output.result(&json!({ "id": id, "forgotten": false }), text)?;
                     continue;
                 }
-                outcome => {
-                    outcome?;
-                    session.unpin(id)?;
+                Err(error) => {
+                    first_error.get_or_insert(error);
+                    continue;
                 }
+                Ok(()) => _ = session.unpin(id)?,
             }
             output.result(&json!({ "id": id, "forgotten": true }), format_args!("{id} is forgotten"))?;
         }
-        return Ok(());
+        return first_error.map_or(Ok(()), |error| Err(error.into()));
     }
     // All are told first, so that no copy moves to a host that is about to leave too.
     let mut hosts = Vec::new();

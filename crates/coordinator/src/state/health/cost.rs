@@ -4,7 +4,7 @@
 //! - Time counts against a host only while it has a symptom, and only beyond what the job would take without it.
 //! - Leaving hosts out costs about as much as was lost before it, so a fault that ends by itself costs at most about twice
 //!   what it had to. But however long its steps, a job stands still for a severe symptom only for seconds,
-//!   unless that is a disk's, and the other disks are as slow or it may just be writing gigabytes.
+//!   unless that is a disk's, and the other disks are as slow or it may just be writing gigabytes, or a link's in a very large job.
 //! - A mild symptom with which the job has kept its pace does not explain why it is slower later.
 //! - Nor does any mild symptom explain the time that is lost while most disks are much slower than usual.
 
@@ -63,7 +63,7 @@ pub(super) struct Suspect {
     standstill_s: f64,
     /// The job might stand still for this long with any other host in its place.
     standstill_excused_s: f64,
-    /// So much of [`Self::severe_s`] may have been a sound disk's save.
+    /// So much of [`Self::severe_s`] may have been a sound disk's save, or a sound link's congestion.
     saving_s: f64,
     /// The seconds that it is taken to have cost.
     cost_s: f64,
@@ -170,6 +170,8 @@ pub(super) struct Look {
     pub usual_disk_spell_s: f64,
     /// How long a sound disk may be busy with its part of one save, while all others have finished theirs.
     pub save_s: f64,
+    /// How long a sound link may be choked because very many hosts send to it at once.
+    pub congestion_s: f64,
     /// Whether most disks have become much slower since the `usual` time was measured.
     pub have_all_slowed: bool,
 }
@@ -294,7 +296,13 @@ pub(super) fn charge<Host: Ord>(
             symptoms.iter().all(|symptom| symptom.part == Part::Disk || !symptom.is_severe);
         suspect.standstill_excused_s =
             if is_only_its_disk { STANDSTILL_DISK_SPELLS * look.usual_disk_spell_s } else { 0.0 };
-        suspect.saving_s = if is_only_its_disk { look.save_s } else { 0.0 };
+        let allowed_s = |symptom: &Symptom| match symptom.part {
+            Part::Disk => look.save_s,
+            Part::Link => look.congestion_s,
+            Part::Process | Part::Processor => 0.0,
+        };
+        let severe = symptoms.iter().filter(|symptom| symptom.is_severe);
+        suspect.saving_s = severe.map(allowed_s).reduce(f64::min).unwrap_or(look.save_s);
         let is_choked = matches!(symptoms[..], [Symptom { part: Part::Link, is_severe: true, .. }])
             || symptoms.iter().any(|symptom| symptom.part == Part::Process && symptom.is_severe);
         let earlier_looks = if suspect.looks_missed <= 1 { suspect.choked_looks } else { 0 };

@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use trimtab_checkpoint::HostId;
+use trimtab_net::collectives::patience_among;
 use trimtab_protocol::vitals::PYTHON_IS_BLOCKED;
 
 use crate::cause::name_some;
@@ -29,7 +30,7 @@ const UNFINISHED_MIN_S: f64 = 20.0;
 /// A step of many minutes has hundreds of tasks. So none gets more than this part of it, or this long if that is more.
 const UNFINISHED_LONG_STEPS_MAX: f64 = 0.25;
 const UNFINISHED_IN_LONG_STEPS_S: f64 = 180.0;
-/// Longer than every timeout that would name the host at fault.
+/// Longer than every timeout that would name the host at fault. Those grow in a very large job, and so does this.
 const IDLE_MAX: Duration = Duration::from_secs(60);
 /// However long a job's steps are, its hosts never all idle for this long.
 const IDLE_IN_LONG_STEPS_MAX: Duration = Duration::from_secs(180);
@@ -159,7 +160,7 @@ impl Patience {
 /// call of the job's own code may take.
 pub(super) fn deadlock(hosts: &[Work], patience: &Patience, call_max: Duration) -> Option<String> {
     let learned = Duration::from_secs_f64(USUAL_STEPS_ALLOWED * patience.usual_s.unwrap_or(0.0));
-    let mut limit = learned.clamp(IDLE_MAX, IDLE_IN_LONG_STEPS_MAX);
+    let mut limit = learned.max(patience_among(hosts.len(), IDLE_MAX)).min(IDLE_IN_LONG_STEPS_MAX);
     if hosts.iter().any(|work| work.is_building_model) {
         limit += CALLS_TO_LOAD * call_max;
     }

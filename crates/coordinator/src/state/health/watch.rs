@@ -11,6 +11,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::{SaveConfig, StepRecord};
+use trimtab_net::collectives::patience_among;
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{Fault, Report};
 
@@ -40,6 +41,8 @@ const SECOND_STOP_MIN: Duration = Duration::from_secs(2);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(30);
 /// A first step that has waited for its links for this share of its time is not merely long.
 const TRICKLES_FROM_SHARE: f64 = 0.75;
+/// A link may be severely slow for as long as it could be silent, which is what the size of its job adds to this.
+const CONGESTION_UNIT: Duration = Duration::from_secs(8);
 const INHERITED_RUNS: usize = 12;
 
 /// What is known of how one job advances.
@@ -380,6 +383,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
             && 2 * work.iter().filter(|work| work.is_waiting(now)).count() >= work.len(),
         usual_disk_spell_s,
         save_s,
+        congestion_s: (patience_among(members.len(), CONGESTION_UNIT) - CONGESTION_UNIT).as_secs_f64(),
         have_all_slowed: pace.have_all_slowed(now),
     };
     harmless.excuse(&mut found, suspects, &look);

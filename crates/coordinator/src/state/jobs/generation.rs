@@ -51,7 +51,7 @@ impl Ending {
                 matches!(
                     fault,
                     Closed(_) | Cut(_) | WorkerKilled(_) | Disk(..) | DiskFull { .. } | Unreadable(_)
-                )
+                ) || matches!(fault, Stuck(why) if why == protocol::vitals::PROCESS_IS_FROZEN)
             }),
             _ => false,
         }
@@ -364,5 +364,20 @@ impl State {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frozen_process_that_was_killed_is_like_a_lost_host_and_a_stuck_one_that_lives_is_not() {
+        let host: HostId = "h1".parse().unwrap();
+        let spares = |why: &str| {
+            let faults = [Fault::Stuck(why.into()), Fault::Closed(host.clone())];
+            Ending::Faults(faults.map(|fault| (host.clone(), fault)).into()).spares_finished_work()
+        };
+        assert!(spares(protocol::vitals::PROCESS_IS_FROZEN) && !spares("the computation is blocked"));
     }
 }

@@ -7,7 +7,7 @@
 //! store is current. Otherwise the leader first rebuilds the job records from the disks. Running jobs are checked one by one,
 //! by asking their witnesses. No timeout takes the place of an answer.
 //!
-//! docs/internals/architecture.md states the fault model, under "Losing the metadata store".
+//! docs/internals/recovery.md states the fault model, under "Losing the metadata store".
 //!
 //! Others change its state only through [`Change`]. `staleness` makes the decisions, and `tasks::register` does the I/O.
 

@@ -1,7 +1,7 @@
 //! One group of linear attention on its way through one sequence, and back.
 //!
 //! A tile begins with a *memory* of the earlier ones: its heads' states, and the last rows that its convolution sees. Only that
-//! waits for the backward pass, which computes the tile again, and only that passes from one causal piece to the next.
+//! waits for the backward pass, which computes the tile again.
 //!
 //! Invariant: all arithmetic of a tile runs twice, from inputs that it does not change.
 
@@ -82,16 +82,11 @@ impl Group<'_> {
         self.starts.len().div_ceil(TILE_ROWS) * self.memory_values()
     }
 
-    /// Writes the results, and the memory that each tile begins with. `memory` is what earlier pieces have left, if anything.
-    pub fn forward(
-        self,
-        saved: &mut [f32],
-        memory: &mut Vec<f32>,
-        Room { fields, results, work, .. }: &mut Room,
-    ) {
-        memory.resize(self.memory_values(), 0.0);
+    /// Writes the results, and the memory that each tile begins with.
+    pub fn forward(self, saved: &mut [f32], Room { fields, results, work, .. }: &mut Room) {
+        let mut memory = vec![0.0; self.memory_values()];
         for (tile, saved) in self.tiles().zip(saved.chunks_mut(memory.len())) {
-            saved.copy_from_slice(memory);
+            saved.copy_from_slice(&memory);
             let (fields, (states, rows)) =
                 (self.read_fields(&tile, saved, fields), memory.split_at_mut(self.state_values()));
             let mut results = results.shaped(tile.height(), self.model.config.value_head_dim());
@@ -107,7 +102,7 @@ impl Group<'_> {
         }
     }
 
-    /// Writes the gradient of the fields. `later` has those of its vectors and of the memory, as far as later pieces have any.
+    /// Writes the gradient of the fields. `later` is empty, and gets those of its vectors and of the memory.
     pub fn backward(self, saved: &[f32], d_heads: &Heads, later: &mut Vec<f32>, room: &mut Room) {
         let (Room { fields, d_fields, results, carried, work }, earlier) = (room, self.earlier_rows());
         later.resize(self.vectors.len() + self.memory_values(), 0.0);
@@ -319,7 +314,7 @@ impl Group<'_> {
 
     /// How many tokens of its document precede a position.
     fn in_document(self, position: usize) -> usize {
-        self.heads.first_position + position - self.starts[position] as usize
+        position - self.starts[position] as usize
     }
 
     fn tiles(self) -> impl DoubleEndedIterator<Item = Tile> {

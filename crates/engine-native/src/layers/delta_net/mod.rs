@@ -12,7 +12,6 @@ mod rule;
 use trimtab_model::{DeltaNetOffsets, FieldProjection, LinearAttention, UnitGradient};
 use trimtab_numerics::{Checksum, Left, LeftView, Matrix, View, ViewMut, share, values_twice, with_room};
 
-use super::Carried;
 use super::attention::ProjectionsBackward;
 use super::attention_head::SavedAttention;
 use super::heads::{Heads, Part};
@@ -111,9 +110,10 @@ impl DeltaNet {
     }
 
     pub(super) fn backward(&self, model: &Model, backward: ProjectionsBackward, d_columns: &mut ChunkRoom) {
-        let ProjectionsBackward { stage, shape, d_heads, each_tile, inputs, gradient } = backward;
+        let ProjectionsBackward { stage, sequences, d_heads, each_tile, inputs, gradient } = backward;
+        let seq_len = model.config.seq_len;
         for (columns, (projection, ..)) in d_columns.iter_mut().zip(&self.projections) {
-            columns.for_gradients(model, shape, self.sizes.outputs(*projection));
+            columns.for_gradients(model, [sequences, seq_len], self.sizes.outputs(*projection));
         }
         let tile_backward = |tile: &Tile, rows: ViewMut, room: &mut TileRoom| {
             let d_fields = d_heads.read_all(model, Part::Query, tile, &mut room.fields);
@@ -140,54 +140,41 @@ impl DeltaNet {
         let sums = (self.projections.iter().zip(&*d_columns)).map(|((_, offset, linear), d_outputs)| {
             MatrixSum::new(linear, [d_outputs, inputs], stage, *offset)
         });
-        model.add_matrix_sums(&Vec::from_iter(sums), shape[0] * shape[1], gradient);
+        model.add_matrix_sums(&Vec::from_iter(sums), sequences * seq_len, gradient);
     }
 
     /// Writes the results of a token chunk's `heads` from their fields.
-    pub(super) fn mix(
-        &self,
-        model: &Model,
-        heads: Heads,
-        document_starts_t: &[u32],
-        carried: &mut Carried,
-    ) -> SavedAttention {
-        let starts_t = model.first_keys(&heads, document_starts_t);
+    pub(super) fn mix(&self, model: &Model, heads: Heads, document_starts_t: &[u32]) -> SavedAttention {
+        let starts_t = model.first_keys(document_starts_t);
         let groups = Vec::from_iter(self.groups(model, &heads, &starts_t));
         let per_group = groups[0].saved_values();
         let mut states = vec![0.0; groups.len() * per_group];
-        carried.states.resize(groups.len(), Vec::new());
-        let groups = groups.into_iter().zip(states.chunks_mut(per_group)).zip(&mut carried.states);
-        share(self.macs(starts_t.len()), groups, |((group, states), carried)| {
-            with_room(|room| group.forward(states, carried, room))
+        let groups = groups.into_iter().zip(states.chunks_mut(per_group));
+        share(self.macs(starts_t.len()), groups, |(group, states)| {
+            with_room(|room| group.forward(states, room))
         });
-        carried.keys.push_keys(&heads);
         SavedAttention::of_linear_attention(heads, starts_t, states)
     }
 
-    /// Writes the gradient of the fields from that of the results. At a sequence's start it adds those of the small tensors.
+    /// Writes the gradient of the fields from that of the results, and adds those of the small tensors.
     pub(super) fn mix_backward(
         &self,
         model: &Model,
         saved: SavedAttention,
         d_heads: &Heads,
-        carried: &mut Carried,
         (stage, gradient): (usize, &UnitGradient),
     ) {
         let groups = Vec::from_iter(self.groups(model, &saved.heads, &saved.first_keys));
-        carried.keys.pop_keys(&saved.heads);
-        carried.d_keys.resize(groups.len(), Vec::new());
+        let mut of_groups = vec![Vec::new(); groups.len()];
         let (states, width) = (saved.states.chunks(groups[0].saved_values()), self.vectors[0].len());
-        let groups = groups.into_iter().zip(states).zip(&mut carried.d_keys);
-        share(4 * self.macs(saved.first_keys.len()), groups, |((group, states), carried)| {
-            with_room(|room| group.backward(states, d_heads, carried, room));
+        let groups = groups.into_iter().zip(states).zip(&mut of_groups);
+        share(4 * self.macs(saved.first_keys.len()), groups, |((group, states), sums)| {
+            with_room(|room| group.backward(states, d_heads, sums, room));
         });
-        if saved.heads.first_position > 0 {
-            return;
-        }
         let Self { sizes, offsets, .. } = *self;
         let d_small = values_twice(|| {
             let mut d_small = vec![0.0; offsets.norm + sizes.value_dim - offsets.convolution];
-            for (group, sums) in (0..sizes.key_heads).cycle().zip(&carried.d_keys) {
+            for (group, sums) in (0..sizes.key_heads).cycle().zip(&of_groups) {
                 places(sizes, offsets, group)
                     .into_iter()
                     .zip(&sums[..width])

@@ -10,6 +10,10 @@ use crate::placement::{KeptShares, LOAD_MAX};
 
 /// The microbatches in flight that are tried, for each host. A line is a closed network of queues, which wants over two.
 const IN_FLIGHT_PER_HOST: [f64; 10] = [4.0, 3.5, 3.0, 2.6, 2.3, 2.0, 1.7, 1.4, 1.0, 0.5];
+/// Only a small line may have more than this for each host. In a large one, the further microbatches queue at slow hosts and
+/// lengthen the drain, which the estimate leaves out. See `journal/decisions/step/filling-the-line.md`.
+const LARGE_IN_FLIGHT_PER_HOST_MAX: f64 = 2.3;
+const SMALL_IN_FLIGHT_MAX: usize = 64;
 /// A line that is exactly at its limit must not seem to need another visit.
 const ROUNDING_VISITS: f64 = 1e-3;
 /// A second token chunk fills the serial moments of the oldest.
@@ -43,7 +47,9 @@ impl CostModel<'_> {
             chunks_at_once: CHUNKS_AT_ONCE,
         };
         let whole_layers = self.memory.whole_layers(hosts.len(), threads, plan(1));
-        let count = |each: f64| ((each * hosts.len() as f64) as usize).clamp(1, layout.microbatches);
+        let most = SMALL_IN_FLIGHT_MAX.max((LARGE_IN_FLIGHT_PER_HOST_MAX * hosts.len() as f64) as usize);
+        let count =
+            |each: f64| ((each * hosts.len() as f64) as usize).clamp(1, layout.microbatches.min(most));
         let mut counts =
             Vec::from(IN_FLIGHT_PER_HOST.map(|it| asked.microbatches_in_flight.unwrap_or(count(it))));
         counts.dedup();

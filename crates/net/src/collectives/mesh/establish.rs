@@ -4,7 +4,7 @@
 //! *knocks*: it connects and hangs up. That shows whether the peer's process is alive, and tells a higher
 //! rank that is busy computing to dial.
 //!
-//! A peer must answer a call within `heartbeat_timeout`. Only first contact gets longer, by the size of the mesh, since a
+//! A peer must answer a call within the time for which it may be silent. Only first contact gets longer, by the size of the mesh, since a
 //! large one makes thousands at once and pays dearly for starting again. A dead peer is the caller's to notice:
 //! a host drops its mesh as soon as the leader misses any member.
 
@@ -16,7 +16,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
 use super::acquaintances::Acquaintances;
-use super::{MeshErrorKind, MeshOptions};
+use super::{MeshErrorKind, MeshOptions, patience_among};
 use crate::awake::timeout;
 use crate::{Connection, Endpoint, Purpose, Receiver, Sender};
 
@@ -86,11 +86,13 @@ impl Caller {
 
     /// The extra time that `peer` has to answer.
     fn grace(&self, peer: usize) -> Duration {
-        if self.acquaintances.knows(&self.addresses[peer]) {
-            return Duration::ZERO;
-        }
         let (heartbeat_timeout, size) = (self.options.heartbeat_timeout, self.addresses.len() as u32);
-        (heartbeat_timeout * size / MEMBERS_PER_EXTRA_TIMEOUT).min(heartbeat_timeout * EXTRA_TIMEOUTS_MAX)
+        let for_congestion = patience_among(self.addresses.len(), heartbeat_timeout) - heartbeat_timeout;
+        if self.acquaintances.knows(&self.addresses[peer]) {
+            return for_congestion;
+        }
+        (heartbeat_timeout * size / MEMBERS_PER_EXTRA_TIMEOUT)
+            .clamp(for_congestion, heartbeat_timeout * EXTRA_TIMEOUTS_MAX)
     }
 
     async fn knock_while_answered(&self, peer: usize, grace: Duration) {

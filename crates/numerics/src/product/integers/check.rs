@@ -65,8 +65,8 @@ impl<'a> Side<'a> {
     }
 
     #[inline(always)]
-    fn offsets<V: Vector>(&self, section: usize, line: usize) -> V {
-        V::read(&self.scales[(section * SCALE_ROWS + 1) * self.row_len..][..PANEL], line * LANES)
+    fn offsets<V: Vector>(&self, section: usize) -> [V; LINES] {
+        V::load_each(self.scales[(section * SCALE_ROWS + 1) * self.row_len..][..PANEL].as_chunks().0, 0)
     }
 }
 
@@ -108,33 +108,26 @@ impl Check {
             zero.write(&mut self.by_column, line * LANES);
         }
         for side in 0..2 {
-            for line in 0..LINES {
-                let (of, at, [mut plain, mut crossed]) = (&sides[side], line * LANES, [zero; 2]);
-                match sums {
-                    None if blocks > 0 => crossed = of.offsets(0, line),
-                    None => {}
-                    Some(ByteSums::Halves) => {
-                        for block in 0..blocks {
-                            of.offsets::<V>(block, line).write(&mut self.offsets[block][side], at);
-                        }
-                        continue;
-                    }
-                    Some(ByteSums::Whole) => {
-                        for block in 0..blocks {
-                            plain = plain.add_integers(of.offsets(block, line));
-                        }
-                    }
-                    Some(ByteSums::Crossed) => {
-                        for block in 0..blocks {
-                            plain =
-                                plain.add_word_products(of.offsets(block, line), halves(-BIAS_OF_SEVEN, 0));
-                            crossed = crossed
-                                .add_word_products(of.offsets(block, line), halves(-2 * BIAS_OF_SEVEN, -1));
+            let [mut plain, mut crossed] = [[zero; LINES]; 2];
+            for block in 0..if sums.is_some() { blocks } else { blocks.min(1) } {
+                let offsets = sides[side].offsets::<V>(block);
+                for line in 0..LINES {
+                    let offsets = offsets[line];
+                    match sums {
+                        None => crossed[line] = offsets,
+                        Some(ByteSums::Halves) => offsets.write(&mut self.offsets[block][side], line * LANES),
+                        Some(ByteSums::Whole) => plain[line] = plain[line].add_integers(offsets),
+                        Some(ByteSums::Crossed) => {
+                            plain[line] = plain[line].add_word_products(offsets, halves(-BIAS_OF_SEVEN, 0));
+                            crossed[line] =
+                                crossed[line].add_word_products(offsets, halves(-2 * BIAS_OF_SEVEN, -1));
                         }
                     }
                 }
-                plain.write(&mut self.offsets[0][side], at);
-                crossed.write(&mut self.offsets[1][side], at);
+            }
+            for line in 0..if sums == Some(ByteSums::Halves) { 0 } else { LINES } {
+                plain[line].write(&mut self.offsets[0][side], line * LANES);
+                crossed[line].write(&mut self.offsets[1][side], line * LANES);
             }
         }
     }

@@ -16,8 +16,10 @@ pub(super) trait Multiplier {
     const IS_UNROLLED: bool = true;
     /// If a word holds four bytes, how their sums are kept.
     const BYTES: Option<ByteSums> = None;
-    /// How many of a tile's four rows go by Winograd's form. The best share keeps every port busy.
-    const CROSSED_ROWS: usize = 0;
+    /// Which of a tile's sums go by Winograd's form, with four bits for each row. The best share keeps every port busy.
+    const CROSSED: u16 = 0;
+    /// Whether only Zen 4 and its successors choose it.
+    const IS_FOR_AMD: bool = false;
 
     /// Runs an `#[inline(always)]` closure as a function of its own, with the instructions that this needs.
     #[inline(always)]
@@ -51,7 +53,7 @@ pub(super) trait Multiplier {
 
     /// Adds `(a[0] + b[1]) * (a[1] + b[0])`, for a word from each run of a block.
     fn add_crossed(_sum: Self::V, _a: [Self::V; 2], _b: [Self::V; 2]) -> Self::V {
-        unreachable!("no row is crossed")
+        unreachable!("no sum is crossed")
     }
 }
 
@@ -67,7 +69,7 @@ pub(super) enum ByteSums {
     Halves,
     /// As an `i32`, and so is an offset.
     Whole,
-    /// As an `i32`, with some rows in Winograd's form. The halves of an offset are the sum of the signed run, and that of
+    /// As an `i32`, with some sums in Winograd's form. The halves of an offset are the sum of the signed run, and that of
     /// the products of both runs without their bias.
     Crossed,
 }
@@ -151,7 +153,7 @@ mod arm {
     /// Only half of a Neoverse core's vector pipes can multiply 16-bit integers.
     impl Multiplier for Neon {
         type V = Self;
-        const CROSSED_ROWS: usize = 4;
+        const CROSSED: u16 = !0;
         enter!(with_neon);
 
         /// Words are taken apart before they are added, so that all rows of a tile share that work.
@@ -192,6 +194,9 @@ mod x86 {
     use crate::path::x86::{Avx2, Avx512, with_avx2, with_avx512, with_avx512_vnni};
     use crate::{Vector, ViewMut};
 
+    /// Ten sums of sixteen, spread evenly, which makes 22 multiplications and 20 additions.
+    const CROSSED_ON_AMD: u16 = 0x7575;
+
     pub fn kernel_for(
         instructions: Instructions,
         sums: Option<ByteSums>,
@@ -204,7 +209,9 @@ mod x86 {
             (Instructions::Avx2, Some(ByteSums::Halves)) => pieces::multiply::<Seven<Avx2>>,
             (Instructions::Avx512, Some(ByteSums::Halves)) => pieces::multiply::<Seven<Avx512>>,
             (Instructions::Avx2 | Instructions::Avx512, Some(_)) => pieces::multiply::<Eight>,
-            (Instructions::Avx512Bf16, Some(ByteSums::Crossed)) => pieces::multiply::<VnniBytes<2>>,
+            (Instructions::Avx512Bf16, Some(ByteSums::Crossed)) => {
+                pieces::multiply::<VnniBytes<CROSSED_ON_AMD>>
+            }
             (Instructions::Avx512Vnni | Instructions::Avx512Bf16, Some(_)) => {
                 pieces::multiply::<VnniBytes<0>>
             }
@@ -273,7 +280,7 @@ mod x86 {
 
     impl Multiplier for Avx2 {
         type V = Self;
-        const CROSSED_ROWS: usize = 4;
+        const CROSSED: u16 = !0;
         enter!(with_avx2);
 
         #[inline(always)]
@@ -289,7 +296,7 @@ mod x86 {
 
     impl Multiplier for Avx512 {
         type V = Self;
-        const CROSSED_ROWS: usize = 4;
+        const CROSSED: u16 = !0;
         enter!(with_avx512);
 
         #[inline(always)]
@@ -316,7 +323,8 @@ mod x86 {
 
     impl Multiplier for CrossedVnni {
         type V = Avx512;
-        const CROSSED_ROWS: usize = 2;
+        const CROSSED: u16 = CROSSED_ON_AMD;
+        const IS_FOR_AMD: bool = true;
         enter!(with_avx512_vnni);
 
         #[inline(always)]
@@ -405,13 +413,14 @@ mod x86 {
         }
     }
 
-    /// Only 7 bits allow any `CROSSED` rows.
-    pub struct VnniBytes<const CROSSED: usize>;
+    /// Only 7 bits allow any `CROSSED` sums.
+    pub struct VnniBytes<const CROSSED: u16>;
 
-    impl<const CROSSED: usize> Multiplier for VnniBytes<CROSSED> {
+    impl<const CROSSED: u16> Multiplier for VnniBytes<CROSSED> {
         type V = Avx512;
         const BYTES: Option<ByteSums> = Some(if CROSSED > 0 { ByteSums::Crossed } else { ByteSums::Whole });
-        const CROSSED_ROWS: usize = CROSSED;
+        const CROSSED: u16 = CROSSED;
+        const IS_FOR_AMD: bool = CROSSED > 0;
         enter!(with_avx512_vnni);
 
         #[inline(always)]

@@ -19,7 +19,8 @@ const CACHED_WORDS: usize = 256;
 const CACHED_ROWS: usize = 256;
 /// So many words of a panel of columns fill half of the smallest first-level caches.
 const SLICE_WORDS: usize = 64;
-/// Up to so many rows, a panel's words are fetched line by line. With more, that costs Intel's processors 2%, and gains none.
+/// Up to so many rows, a panel's words are fetched line by line. With more, that costs Intel's processors 2%, and gains
+/// only on AMD's.
 const FEW_ROWS: usize = 96;
 
 /// All that the outer loops need of a [`Multiplier`], so that they are compiled once.
@@ -28,20 +29,21 @@ struct Kernel {
     run: unsafe fn(&Tiles, &mut Check, &mut NextRight),
     sums: Option<ByteSums>,
     has_many_registers: bool,
-    is_unrolled: bool,
+    /// Up to so many rows, it fetches line by line.
+    few_rows: usize,
 }
 
 pub(super) fn multiply<M: Multiplier>(left: Factor, right: Factor, out: ViewMut, resume: bool) {
     #[allow(unsafe_code)]
     // SAFETY: it is only called as an `unsafe fn`, with the same promise.
     let run = |tiles: &Tiles, check: &mut Check, next: &mut NextRight| unsafe { tiles.run::<M>(check, next) };
-    by_pieces(
-        Kernel { run, sums: M::BYTES, has_many_registers: M::V::MANY_REGISTERS, is_unrolled: M::IS_UNROLLED },
-        left,
-        right,
-        out,
-        resume,
-    );
+    let few_rows = match M::IS_UNROLLED {
+        true if M::IS_FOR_AMD => 2 * PANEL,
+        true => FEW_ROWS,
+        false => 0,
+    };
+    let kernel = Kernel { run, sums: M::BYTES, has_many_registers: M::V::MANY_REGISTERS, few_rows };
+    by_pieces(kernel, left, right, out, resume);
 }
 
 fn by_pieces(kernel: Kernel, left: Factor, right: Factor, mut out: ViewMut, resume: bool) {
@@ -221,7 +223,7 @@ impl Kernel {
         let (words, tile_rows) =
             (words_of(count), rows.div_ceil(ROWS) * words_of(sections).div_ceil(SLICE_WORDS));
         let scales = Lookahead::new(next.scales, count * SCALE_ROWS, next.row_len, tile_rows);
-        if rows > FEW_ROWS || left.word_step > 1 || !self.is_unrolled {
+        if rows > self.few_rows || left.word_step > 1 {
             let words = Lookahead::new(next.words, words, PANEL, tile_rows);
             return NextRight { rows: [words, scales], lines: Lookahead::NOTHING };
         }

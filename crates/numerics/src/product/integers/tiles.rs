@@ -18,6 +18,8 @@ use crate::{LANES, Vector};
 pub(super) const ROWS: usize = 4;
 /// Of the innermost loop, for one block of one tile.
 pub(super) const TURNS: usize = HALF / 4;
+/// A tile is over before its own results could arrive, so it fetches those so many rows further down.
+const ROWS_AHEAD: usize = 2 * ROWS;
 
 /// Some whole tiles of a panel of rows times a panel of columns, over one slice of a span.
 #[derive(Clone, Copy)]
@@ -180,7 +182,7 @@ impl Tiles<'_> {
     fn prefetch<M: Multiplier>(&self, out: *const f32, share: usize) {
         for i in 0..if self.fetches_out { ROWS } else { 0 } {
             for line in 0..PANEL / LANES {
-                prefetch_line(out.wrapping_add(i * self.stride + line * LANES));
+                prefetch_line(out.wrapping_add((ROWS_AHEAD + i) * self.stride + line * LANES));
             }
         }
         if let Some(next) = &self.next_left {
@@ -277,7 +279,13 @@ impl Tiles<'_> {
                 differences: M::V::load(&check.differences),
                 out,
                 stride: self.stride,
+                held: [[M::V::splat(0.0); ROWS + 1]; 2],
             };
+            for run in 0..if M::V::MANY_REGISTERS { 2 } else { 0 } {
+                for i in 0..ROWS {
+                    tile.held[run][i] = splat::<M::V>(tile.scales[0], i).opaque();
+                }
+            }
             // Unrolled by hand, since the compiler would keep the loop and move the sums to memory for it.
             tile.scale_column::<VECTORS, 0>(&sums);
             tile.scale_column::<VECTORS, 1>(&sums);
@@ -286,6 +294,12 @@ impl Tiles<'_> {
             tile.differences.store(&mut check.differences);
         }
     }
+}
+
+/// Whether one vector of a tile's sums goes by Winograd's form.
+#[inline(always)]
+fn is_crossed<M: Multiplier>(row: usize, vector: usize) -> bool {
+    M::CROSSED >> (4 * row + vector) & 1 == 1
 }
 
 /// What the sums of the tile at `row` and `column` start from. Only sums in halves have any for a later `block`.
@@ -302,9 +316,13 @@ unsafe fn offsets<M: Multiplier, const VECTORS: usize>(
     let mut sums = [[M::V::splat(0.0); VECTORS]; ROWS];
     // SAFETY: the caller's promise.
     unsafe {
-        for i in 0..if M::BYTES.is_some() { ROWS } else { M::CROSSED_ROWS } {
-            let [of_rows, of_columns] = check.offsets.get_unchecked(block + usize::from(i < M::CROSSED_ROWS));
+        for i in 0..ROWS {
             for j in 0..VECTORS {
+                if M::BYTES.is_none() && !is_crossed::<M>(i, j) {
+                    continue;
+                }
+                let [of_rows, of_columns] =
+                    check.offsets.get_unchecked(block + usize::from(is_crossed::<M>(i, j)));
                 // Read anew for each sum, so that one flipped register cannot give several the same error.
                 let of_column = load(of_columns.as_ptr(), column + j * LANES);
                 sums[i][j] = M::add_offsets(of_column, splat(of_rows.as_ptr(), row + i)).opaque();
@@ -324,6 +342,8 @@ struct Tile<M: Multiplier, const RESUME: bool> {
     differences: M::V,
     out: *mut f32,
     stride: usize,
+    /// With many registers, the scales of its rows and then of the columns at hand. Each of the two runs has read its own.
+    held: [[M::V; ROWS + 1]; 2],
 }
 
 impl<M: Multiplier, const RESUME: bool> Tile<M, RESUME> {
@@ -342,6 +362,9 @@ impl<M: Multiplier, const RESUME: bool> Tile<M, RESUME> {
             unsafe {
                 let (at, j) = (VECTOR * LANES, VECTOR % VECTORS);
                 let mut weighted: M::V = load(self.by_column, at);
+                for run in 0..if M::V::MANY_REGISTERS { 2 } else { 0 } {
+                    self.held[run][ROWS] = load::<M::V>(self.scales[1], at).opaque();
+                }
                 self.scale_twice(sums[0][j], [0, at], &mut weighted);
                 self.scale_twice(sums[1][j], [1, at], &mut weighted);
                 self.scale_twice(sums[2][j], [2, at], &mut weighted);
@@ -362,10 +385,10 @@ impl<M: Multiplier, const RESUME: bool> Tile<M, RESUME> {
         // SAFETY: the caller's promise.
         unsafe {
             let line = self.out.add(row * self.stride + column);
-            let result = self.scale(sum, [row, column], line).opaque();
+            let result = self.scale(0, sum, [row, column], line).opaque();
             let sum = sum.opaque();
             *weighted = weighted.add_integers(sum.multiply_integers(splat(self.of_rows, row))).opaque();
-            let again = self.scale(sum, [row, column], line);
+            let again = self.scale(1, sum, [row, column], line);
             result.store(&mut *line.cast());
             self.differences = self.differences.or_difference(result.opaque(), again).opaque();
         }
@@ -375,11 +398,14 @@ impl<M: Multiplier, const RESUME: bool> Tile<M, RESUME> {
     ///
     /// As for [`Self::scale_twice`], and `line` is their result's.
     #[inline(always)]
-    unsafe fn scale(&self, sum: M::V, [row, column]: [usize; 2], line: *const f32) -> M::V {
+    unsafe fn scale(&self, run: usize, sum: M::V, [row, column]: [usize; 2], line: *const f32) -> M::V {
         // SAFETY: the caller's promise.
         unsafe {
-            let (scaled, of_columns) =
-                (M::times_scale(sum, splat(self.scales[0], row)), load(self.scales[1], column));
+            let [of_row, of_columns] = match M::V::MANY_REGISTERS {
+                true => [self.held[run][row], self.held[run][ROWS]],
+                false => [splat(self.scales[0], row), load(self.scales[1], column)],
+            };
+            let scaled = M::times_scale(sum, of_row);
             if RESUME { scaled.mul_add(of_columns, load(line, 0)) } else { scaled * of_columns }
         }
     }
@@ -470,7 +496,7 @@ unsafe fn add_words<M: Multiplier, const VECTORS: usize, const ROW_STEP: usize, 
 ) {
     // SAFETY: the caller's promise.
     unsafe {
-        if const { M::CROSSED_ROWS == 0 } {
+        if const { M::CROSSED == 0 } {
             add_word::<M, VECTORS, ROW_STEP, WORD_STEP, false>(sums, [left, right], word);
             return add_word::<M, VECTORS, ROW_STEP, WORD_STEP, true>(sums, [left, right], word + HALF);
         }
@@ -502,7 +528,7 @@ unsafe fn add_row<M: Multiplier, const VECTORS: usize, const WORD_STEP: usize, c
     // SAFETY: the caller's promise.
     let a = unsafe { [splat(left, 0), splat(left, HALF * WORD_STEP)] };
     for j in 0..VECTORS {
-        sums[ROW][j] = match ROW < M::CROSSED_ROWS {
+        sums[ROW][j] = match is_crossed::<M>(ROW, j) {
             true => M::add_crossed(sums[ROW][j], a, b[j]),
             false => M::add(M::add(sums[ROW][j], a[0], b[j][0]), b[j][1], a[1]),
         };

@@ -12,7 +12,7 @@ use axum::extract::State;
 use axum::{Json, Router};
 use serde::Deserialize;
 pub(super) use summaries::{Summaries, keep_current};
-pub(super) use tickets::{Tickets, redeem};
+pub(super) use tickets::{Tickets, is_for_a_ticket, redeem};
 use trimtab_history::timeline::Timeline;
 use utoipa::IntoParams;
 

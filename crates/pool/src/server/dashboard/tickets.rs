@@ -73,6 +73,11 @@ pub(super) fn router() -> Router<Server> {
     Router::new().route("/ticket", get(issue)).route("/ticket/proof", get(prove))
 }
 
+/// Whether a request asks for a ticket, or has one in the place of a token.
+pub(in crate::server) fn is_for_a_ticket(request: &Request) -> bool {
+    request.uri().path() == "/ticket" || bearer(request.headers()).is_some_and(|it| it.starts_with(PREFIX))
+}
+
 /// Puts the token in the place of a request's ticket.
 pub(in crate::server) async fn redeem(State(server): State<Server>, mut request: Request) -> Request {
     if request.method() == Method::GET

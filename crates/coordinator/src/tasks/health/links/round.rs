@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use trimtab_checkpoint::HostId;
+use trimtab_net::collectives::patience_among;
 use trimtab_protocol::probe;
 
 use crate::state::health::links::cover::DeadLinks;
@@ -24,7 +25,7 @@ const OTHERS_ASKED_MAX: usize = 128;
 /// How long a probe may take, in heartbeat timeouts, which operators raise on crowded machines.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Timeout {
-    /// Three seconds by default, which allows for one lost SYN.
+    /// Three seconds by default, which allows for one lost SYN. Among very many hosts it is longer, since their job fills the links.
     Short,
     /// Ten seconds by default. Some networks need several to open a path between two machines for the first time.
     Long,
@@ -47,7 +48,9 @@ impl ProbeRound {
 
     /// Probes the pairs from both ends. A host that does not answer the leader counts as reaching nobody.
     pub(super) async fn run(&self, term: &Term, timeout: Timeout) -> DeadLinks {
-        let limit = self.heartbeat_timeout.mul_f64(if timeout == Timeout::Short { 0.75 } else { 2.5 });
+        let short = patience_among(self.hosts.len(), self.heartbeat_timeout.mul_f64(0.75));
+        let limit =
+            if timeout == Timeout::Short { short } else { short.max(self.heartbeat_timeout.mul_f64(2.5)) };
         let answers = join_all(pairs(self.subject_count, self.hosts.len()).map(async |(index, peers)| {
             let (host, addresses) =
                 (&self.hosts[index], peers.iter().map(|&peer| self.hosts[peer].address.clone()));
