@@ -244,21 +244,25 @@ impl Dealing {
         if !visit.grant().passes_gradient {
             return Ok(false);
         }
-        let (first, mut credit) = (visit.sender(), pin!(self.wait_for_credit(span, visit.sender())));
-        let mut search = Search::new(self, run, first);
-        let other = loop {
-            let (found, is_last_try) = tokio::select! {
-                biased;
-                may_send = &mut credit => match may_send || span > 1 {
-                    true => return Ok(may_send),
-                    false => (search.candidate().await?, true),
-                },
-                found = search.quicker(), if span == 1 => (Some(found?), false),
-            };
-            match found {
-                Some((rank, terms)) if search.hand_to(rank, terms).await? => break rank,
-                _ if is_last_try => return Ok(false),
-                _ => {}
+        let first = visit.sender();
+        // The wait ends with this block. Left in its queue, it would take a credit that nobody uses or returns.
+        let other = {
+            let (mut credit, mut search) =
+                (pin!(self.wait_for_credit(span, first)), Search::new(self, run, first));
+            loop {
+                let (found, is_last_try) = tokio::select! {
+                    biased;
+                    may_send = &mut credit => match may_send || span > 1 {
+                        true => return Ok(may_send),
+                        false => (search.candidate().await?, true),
+                    },
+                    found = search.quicker(), if span == 1 => (Some(found?), false),
+                };
+                match found {
+                    Some((rank, terms)) if search.hand_to(rank, terms).await? => break rank,
+                    _ if is_last_try => return Ok(false),
+                    _ => {}
+                }
             }
         };
         self.request(first, &Request::GivenUp { run: run.number, span: 0, is_from_above: true })?;
