@@ -48,7 +48,8 @@ pub(super) async fn report(
             is_poll_blocked,
             is_starting_python: host.engines.is_starting_python(),
             is_building_model: host.engines.is_building_model(),
-            has_heard_files: host.files.take_has_heard(),
+            // A simulated computation is no call, but must not look like a deadlock.
+            has_heard_files: host.files.take_has_heard() || (host.config.machine.busy_for)().is_some(),
             progress: meter.progress.read(),
             round_trips: mesh.round_trips(round),
             outside_writes: host

@@ -19,3 +19,6 @@ So the first three now also run with a seed that shows them, as expected failure
 - A save that finds no room should wait for the pins to go, and remove what they held, before it gives up its generation.
 - The roll call should tell rank 0 the newest step that any survivor had begun.
 - The simulator should count the time of `busy_for` as computing.
+
+**Later.** The third is [fixed](../step/lm1-rp7-a-step-of-two-passes-never-ends.md) in that way. The fourth came back with other draws, so the time of `busy_for` now counts as progress for the rule against deadlocks.
+The second's expected failure now tries many seeds, since its own had stopped showing it.
