@@ -92,9 +92,7 @@ fn only_the_lost_hosts_group_has_its_microbatches_computed_again() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a repeated step has no count")]
 fn every_step_that_is_computed_again_counts_its_microbatches() {
     let ((_, recomputed), repeats) =
         run_and_count_repeats(39, &[DROPLESS], |cluster| strike(cluster, &[kill_in_the_backward_pass()]));

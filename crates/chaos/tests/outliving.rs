@@ -21,7 +21,7 @@ const NOTICE_MS: u64 = 4000;
 #[derive(Debug)]
 struct Run {
     digests: Vec<String>,
-    /// In all steps together.
+    /// In all steps together, but for step 5 if it was thrown away because it had begun before step 4 was saved.
     recomputed: u64,
     survivals: Survivals,
 }
@@ -49,10 +49,15 @@ fn run_with(seed: u64, phase_ms_max: u64, keys: &[&str], disturb: impl FnOnce(&m
         cluster.poll_until("step 4 is saved", 100, |it| it.committed_step() >= Some(4));
         cluster.weather.phase_ms_max = 10;
         cluster.wait_until("clients have seen its steps", |it| seen_steps(it).len() == STEPS as usize);
-        let steps = seen_steps(cluster);
+        let (steps, repeats) = (seen_steps(cluster), cluster.take_waste().repeated_steps);
+        let counts =
+            steps.values().map(|it| (it.step, it.extras["recomputed_microbatches"].as_u64().unwrap()));
         outcome = Some(Run {
             digests: steps.values().map(|it| it.digest.clone()).collect(),
-            recomputed: steps.values().map(|it| it.extras["recomputed_microbatches"].as_u64().unwrap()).sum(),
+            recomputed: counts
+                .filter(|&it| repeats < 2 || it != (5, MICROBATCHES))
+                .map(|(_, count)| count)
+                .sum(),
             survivals: cluster.survivals(),
         });
     });

@@ -2,15 +2,18 @@
 //!
 //! Invariant: its trainer begins only once every host has loaded, and the earlier trainer on this host has ended.
 
+use std::convert::Infallible;
+
 use futures::future::{OptionFuture, try_join3};
 use tokio::time::{Instant, timeout_at};
+use tokio_util::sync::CancellationToken;
 use trimtab_net::collectives::Communicator;
 use trimtab_protocol::{Assignment, Fault, Report};
 use trimtab_train::{Checkpoint, Origin, Resident};
 
 use crate::faults::link_fault;
 use crate::generation::load;
-use crate::leader_link::LeaderLink;
+use crate::leader_link::{LeaderLink, Reporter};
 use crate::saver::Saver;
 use crate::winding_up::{Pass, WindingUp};
 use crate::{Host, roll_call};
@@ -28,7 +31,10 @@ pub(super) async fn recover<'a>(
     tracing::debug!(target: "phase", step, rank = assignment.rank, phase = "recover");
     let (resident, awaits_repair_until) =
         (take_over_memory(host, assignment), Instant::now() + *awaits_repair_for);
+    host.lots.lock().forget_shares_up_to(*step);
     let (goes_on, pass) = call_the_roll(host, assignment, communicator).await?;
+    let leaving =
+        leave_when_told(host, pass.as_ref(), leader.lot.has_notice.clone(), leader.reporter.clone());
     let loading = async {
         let missing = sources.iter().filter(|source| resident.get(source.index).is_none());
         load(host, host.files_for(assignment).loading(missing), &assignment.job, sources, &resident).await?;
@@ -49,15 +55,39 @@ pub(super) async fn recover<'a>(
         Ok(())
     };
     let ending = async { OptionFuture::from(pass.as_ref().map(Pass::end)).await.unwrap_or(Ok(())) };
-    let (saver, (), ()) = try_join3(loading, ending, serving).await?;
-    // The last generation's groups go on until every host is ready. Its trainer must then end, since it shares the state.
-    communicator.all_reduce(&mut []).await.map_err(|error| link_fault(&assignment.members, &error))?;
+    let ready = async {
+        let (saver, (), ()) = try_join3(loading, ending, serving).await?;
+        // The last generation's groups go on until every host is ready. Its trainer must then end, since it shares the state.
+        communicator.all_reduce(&mut []).await.map_err(|error| link_fault(&assignment.members, &error))?;
+        Ok(saver)
+    };
+    let saver = tokio::select! {
+        biased;
+        never = leaving => match never {},
+        saver = ready => saver?,
+    };
     let called_in = host.winding_up.lock().as_ref().map(WindingUp::call_in);
     OptionFuture::from(called_in).await;
     *host.winding_up.lock() = None;
     let hashes = sources.iter().map(|source| (source.index, source.hash)).collect();
     let saved = (*step > 0).then(|| Checkpoint { step: *step, chunks: resident.take(), hashes });
     Ok((saved.into(), saver))
+}
+
+/// Tells the leader when a host with a notice has nothing of the step any more, or never had. It goes on with the generation, which
+/// may yet save the step.
+async fn leave_when_told(
+    host: &Host,
+    pass: Option<&Pass>,
+    has_notice: CancellationToken,
+    reporter: Reporter,
+) -> Infallible {
+    has_notice.cancelled().await;
+    OptionFuture::from(pass.map(Pass::left)).await;
+    if !host.lots.lock().has_shares() {
+        reporter.report(Report::Failed(Fault::Closed(host.config.info.peer.id.clone()))).await;
+    }
+    std::future::pending().await
 }
 
 /// Keeps those of the chunks in memory that this host still owns.

@@ -8,12 +8,10 @@ use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::Peer;
 use trimtab_net::collectives::Communicator;
 use trimtab_protocol::Fault;
+use trimtab_train::OUT_ONE_IN_MAX;
 
 use crate::faults::link_fault;
 use crate::saver::{decode, encode};
-
-/// A pass that has lost more than one host in so many begins again. What is left of its line would be slow, and far from level.
-const OUT_ONE_IN_MAX: usize = 3;
 
 /// From a host that is in a pass of the step which the generation is to take. All ranks are those of the pass.
 #[derive(Serialize, Deserialize)]

@@ -27,6 +27,8 @@ const PROGRESS_POLL: Duration = Duration::from_millis(100);
 pub(super) struct LotControl {
     pub open: OpenLot,
     pub interruption: CancellationToken,
+    /// Says that this host has been told to hand in its sums.
+    pub has_notice: CancellationToken,
     /// Says that its task has dropped the trainer, by ending or by giving the generation up.
     pub ended: CancellationToken,
     /// Set once the trainer is gone, with its fault if it had one.
@@ -150,6 +152,11 @@ impl Pass {
             },
             error = failure => Err(link_fault(&self.members, &error)),
         }
+    }
+
+    /// Completes when this host's trainer is gone, for whatever reason.
+    pub async fn left(&self) {
+        self.control.outcome.wait().await;
     }
 
     /// Completes once this host's experts have processed tokens again, or have no more to process.

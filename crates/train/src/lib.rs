@@ -55,7 +55,7 @@ mod trainer;
 pub use boundary::Boundary;
 pub use error::TrainError;
 pub use exec::{COMPUTE_NICE, Clocks, Compute, TIMELINE_TARGET, TaskRunner};
-pub use lots::{Lots, OpenLot};
+pub use lots::{Lots, Notices, OUT_ONE_IN_MAX, OpenLot};
 pub use progress::ProgressMeter;
 pub use report::{HostReport, StepSummary, check_step, read_drop_log};
 pub use sampling::Checks;

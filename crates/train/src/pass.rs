@@ -149,13 +149,17 @@ impl Trainer {
         let (survival, inherited) = (survival.as_ref(), Inherited::default());
         let inherit =
             survival.zip(kept_key).map(|(survival, key)| inherited.receive(batch, survival, key).boxed());
-        let Outcome { accounts, gradients, sums } = tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            Some(error) = OptionFuture::from(survival.map(Survival::follow)) => return Err(error),
-            Some(Err(error)) = OptionFuture::from(batch.dealing.map(|it| it.listen(batch).boxed())) => return Err(error),
-            Some(error) = OptionFuture::from(inherit) => return Err(error),
-            outcome = self.compute(batch, samples, survival) => outcome?,
-            error = lot.wind_up(batch) => return Err(error),
+            Some(error) = OptionFuture::from(survival.map(Survival::follow)) => Err(error),
+            Some(Err(error)) = OptionFuture::from(batch.dealing.map(|it| it.listen(batch).boxed())) => Err(error),
+            Some(error) = OptionFuture::from(inherit) => Err(error),
+            outcome = self.compute(batch, samples, survival) => outcome,
+            error = lot.wind_up(batch) => Err(error),
+        };
+        let Outcome { accounts, gradients, sums } = match survival.filter(|it| it.has_left()) {
+            Some(survival) => return Err(survival.leave().await),
+            None => outcome?,
         };
         if let (Some(survival), Some(dealing), Some(key)) = (survival, batch.dealing, kept_key) {
             let handed_in = dealing.handed_in.get().expect("the pass is complete");
@@ -269,7 +273,7 @@ impl Trainer {
                 _ = dealing.handed_in.wait() => {}
                 handed_in = hand_in(batch, dealing, &accounts, &sums) => {
                     handed_in?;
-                    return Err(survival.leave().await);
+                    return Err(survival.note_left());
                 }
             }
         }

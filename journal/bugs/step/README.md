@@ -13,3 +13,8 @@
 | [E42](e42-a-deep-pipeline-serves-late.md) | **Open.** A deep pipeline's last experts serve more than 30 s after a loss. |
 | [A head without a lull](a-head-without-a-lull.md) | A pipeline's save waited for the whole next step. |
 | [A visit listed before its gradient](a-visit-listed-before-its-gradient.md) | A loss cost the whole step if the experts had kept no rows of a microbatch in flight. |
+| [RP6, LM2](rp6-lm2-two-notices-stop-all-hosts.md) | Two notices at once stopped all hosts until they had run out. |
+| [RP4](rp4-a-notice-to-a-host-that-the-pass-needs.md) | A notice to rank 0, or to an only replica, threw away a step that fitted it. |
+| [RP5](rp5-a-dead-pass-takes-the-order.md) | A host that had returned from a failed link ignored later hand-ins. |
+| [LM1, RP7](lm1-rp7-a-step-of-two-passes-never-ends.md) | A step that takes two passes was never saved while each pass lost a host. |
+| [Credits](credits-that-wait-for-each-other.md) | Gradient credits could deadlock a pass on whole layers. |

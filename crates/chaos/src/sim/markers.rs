@@ -35,6 +35,8 @@ pub struct Aim {
     /// The phases that each host has entered since rank 0 last began a step.
     pub phases: BTreeMap<Node, Vec<Phase>>,
     pub survivals: Survivals,
+    /// For each host of whole layers, the fewest replicas that any of its layers had when its last pass began.
+    pub fewest_replicas: BTreeMap<Node, usize>,
 }
 
 /// Work that a job would not have done without faults. It means nothing if there are several jobs.
@@ -85,6 +87,10 @@ impl<S: Subscriber> Layer<S> for Markers {
             "phase" => phase = Phase::parse(format!("{value:?}").trim_matches('"')),
             "begins" => step_begun = format!("{value:?}").parse::<u64>().ok(),
             "rank" => is_rank_0 = format!("{value:?}") == "0",
+            "fewest_replicas" => {
+                let count = format!("{value:?}").parse::<usize>().ok();
+                self.0.lock().fewest_replicas.extend(running().map(|life| life.node).zip(count));
+            }
             "stage" => is_stage = true,
             "may_leave" => self.0.lock().let_go.extend(running().map(|life| life.node)),
             _ => {}

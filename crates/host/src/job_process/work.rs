@@ -18,9 +18,9 @@ use trimtab_checkpoint::files::{BlobStore, FileClient, Peer};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_net::collectives::{Mesh, MeshListener};
 use trimtab_protocol::{
-    Assignment, BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order, Report,
+    Assignment, BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order, Report, Role,
 };
-use trimtab_train::{Compute, Lots, Resident};
+use trimtab_train::{Compute, Lots, Notices, Resident};
 
 use super::{Channels, FromJob, JobConfig, MeshCall, ToJob};
 use crate::engines::Engines;
@@ -122,7 +122,11 @@ impl Generations {
             }
             Order::Prepare(preparation) => {
                 let predecessor = self.current(&preparation.predecessor);
-                predecessor.inspect(|it| it.save_orders.boundary.want(false));
+                match predecessor {
+                    Some(predecessor) => predecessor.save_orders.boundary.want(false),
+                    // The job has gone on without a newcomer, so any pass that it was in is over.
+                    None => *host.winding_up.lock() = None,
+                }
                 let (legacy, mesh_id) =
                     (predecessor.map(|it| it.will.name_heir(&preparation.trade)), preparation.mesh_id);
                 let work = self
@@ -139,17 +143,27 @@ impl Generations {
             }
             Order::Committed(id, commit_ack) => self.current(&id)?.commit_acks.try_send(commit_ack).ok()?,
             Order::Save(id, order) => self.current(&id)?.save_orders.give(order),
-            Order::HandIn(id, first, others) => {
+            Order::HandIn(id, first, others, step) => {
                 let Work { reporter, lot, .. } = self.current(&id)?;
                 let leavers = BTreeMap::from_iter(others.into_iter().chain([first]));
                 let role = &reporter.assignment.get()?.role;
                 if role.placement.parallelism.has_whole_layers() {
-                    let earlier = host.winding_up.lock();
-                    let (role, lot) = earlier.as_ref().map_or((role, lot), |it| (&it.role, &it.control));
-                    let ranks =
-                        (0..role.members.len()).filter(|&it| leavers.contains_key(&role.members[it].id));
-                    lot.open.hand_in(&Vec::from_iter(ranks));
-                    return Some(());
+                    let notices = |Role { members, .. }: &Role, can_be_saved: bool| Notices {
+                        step: step.map(|it| it.step),
+                        ranks: (0..members.len())
+                            .filter(|&it| leavers.contains_key(&members[it].id))
+                            .collect(),
+                        may_end_in_time: can_be_saved && step.is_some_and(|it| it.may_end_in_time),
+                    };
+                    // This generation finishes an earlier one's pass, but its own is saved only if nobody has left it.
+                    host.winding_up
+                        .lock()
+                        .iter()
+                        .for_each(|it| it.control.open.ask_to_leave(notices(&it.role, true)));
+                    lot.open.ask_to_leave(notices(role, !lot.open.is_wound_up()));
+                    return leavers
+                        .contains_key(&role.members[role.rank].id)
+                        .then(|| lot.has_notice.cancel());
                 }
                 let group = own_group(role);
                 let time_left = group.filter_map(|peer| leavers.get(&peer.id)).min()?;
@@ -193,7 +207,7 @@ impl Generations {
     fn stop(&mut self) -> impl Future<Output = FromJob> + use<> {
         *self.host.winding_up.lock() = None;
         // A leader may die before all hosts have its order, and the next one would let the others keep their work.
-        let lots = no_lots(&self.host.config).with_doubts_of(&self.host.lots.lock());
+        let lots = no_lots(&self.host.config).in_place_of(&self.host.lots.lock());
         *self.host.lots.lock() = lots;
         self.end_all()
     }

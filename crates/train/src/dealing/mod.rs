@@ -133,6 +133,8 @@ impl Dealing {
             Span { layers: layers.clone(), position, replicas, visits: SetOnce::new() }
         };
         let spans = Vec::from_iter(context.holders.spans.iter().map(|it| span(&it.layers)));
+        let own = spans.iter().filter(|span| span.position.is_some());
+        tracing::debug!(target: "step", fewest_replicas = own.map(|span| span.replicas.len()).min());
         let steward = (context.rank == STEWARD).then(|| {
             let done = Vec::from_iter(spans.iter().map(|span| done.of(span.layers.start)));
             let replicas = spans.iter().map(|span| span.replicas.clone()).collect();

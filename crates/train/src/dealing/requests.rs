@@ -35,6 +35,10 @@ pub(super) enum Request {
     HasAll {
         span: usize,
     },
+    /// From the steward: these hosts take no more work, and hand in their shares.
+    Leaving {
+        ranks: Vec<usize>,
+    },
     /// From the steward: every span has every microbatch, in the sums of the hosts that are not `out` or have `handed_in`.
     Complete {
         out: Vec<usize>,
@@ -86,6 +90,7 @@ impl Dealing {
                 }
                 (Request::HasAll { span }, _) if span < self.spans.len() => self.close(span),
                 (Request::Used { span }, _) if span < self.spans.len() => self.return_credit(span, from),
+                (Request::Leaving { ranks }, _) => self.open.note_leavers(&ranks),
                 (Request::Complete { out, handed_in }, _) => {
                     self.complete(&out, handed_in);
                     self.open.note_complete();

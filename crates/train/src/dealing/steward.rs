@@ -1,6 +1,10 @@
 //! The steward of a pass, which begins the microbatches, keeps the [`Ledger`] and the book, and says when all is done.
 //!
-//! Invariant: it tells a host that the pass is complete only if it counts that host's sums.
+//! Invariants:
+//! - It tells a host that the pass is complete only if it counts that host's sums.
+//! - Every host that it names as a leaver is out before the pass is complete, so no notice disturbs a step that is being saved.
+
+use std::collections::BTreeSet;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -12,10 +16,10 @@ use trimtab_net::collectives::{MeshError, MeshErrorKind};
 use super::ledger::{Ledger, Run};
 use super::requests::Request;
 use super::{Dealing, Entry};
-use crate::TrainError;
 use crate::batch::Batch;
 use crate::error::garbled;
 use crate::exec::{Address, Place, encode};
+use crate::{Notices, OUT_ONE_IN_MAX, TrainError};
 
 /// Its rank. A pass cannot go on without it.
 pub(crate) const STEWARD: usize = 0;
@@ -98,6 +102,27 @@ impl Steward {
         }
     }
 
+    /// Lets the hosts with `notices` hand in their shares. If the pass cannot outlive them, it has their whole notice or ends at once.
+    fn let_leave(&self, dealing: &Dealing, batch: &Batch, notices: &Notices) -> Result<(), TrainError> {
+        let (gone, hosts) = (dealing.gone.borrow().clone(), batch.context.placement.hosts.len());
+        let ranks = Vec::from_iter(notices.ranks.difference(&gone).copied());
+        let is_meant = notices.step.is_none_or(|step| step == batch.step);
+        let Some(&peer) = ranks.first().filter(|_| is_meant) else { return Ok(()) };
+        let without = BTreeSet::from_iter(gone.union(&notices.ranks).copied());
+        let outlives_them = !without.contains(&STEWARD)
+            && OUT_ONE_IN_MAX * without.len() <= hosts
+            && dealing.spans.iter().all(|span| span.replicas.iter().any(|it| !without.contains(&it.rank)));
+        if !outlives_them {
+            let error = MeshError { peer, kind: MeshErrorKind::Closed };
+            return if notices.may_end_in_time { Ok(()) } else { Err(error.into()) };
+        }
+        dealing.open.note_leavers(&ranks);
+        let (word, ledger) = (Request::Leaving { ranks }, self.ledger.lock());
+        (0..hosts)
+            .filter(|rank| !ledger.out().contains(rank))
+            .try_for_each(|rank| dealing.request(rank, &word))
+    }
+
     /// Leads the pass until it is complete.
     pub async fn run(&self, dealing: &Dealing, batch: &Batch<'_>) -> Result<(), TrainError> {
         let (hosts, communicator) = (0..batch.context.placement.hosts.len(), batch.peers.communicator());
@@ -109,8 +134,13 @@ impl Steward {
             Ok::<_, TrainError>((run, rank))
         };
         let (mut deals, mut open) = (FuturesUnordered::new(), Vec::from_iter(0..dealing.spans.len()));
-        let mut out = dealing.open.watch_out();
+        let (mut out, mut notices) = (dealing.open.watch_out(), dealing.open.watch_notices());
+        notices.mark_changed();
         loop {
+            if notices.has_changed().is_ok_and(|has_changed| has_changed) {
+                let notices = notices.borrow_and_update().clone();
+                self.let_leave(dealing, batch, &notices)?;
+            }
             {
                 let ledger = &mut *self.ledger.lock();
                 for peer in Vec::from_iter(out.borrow_and_update().difference(ledger.out()).copied()) {
@@ -137,6 +167,7 @@ impl Steward {
                 Some(dealt) = deals.next() => dealt.map(|(run, rank)| self.ledger.lock().note_dealt(run, rank))?,
                 () = self.changed.notified() => {}
                 Ok(()) = out.changed() => {}
+                Ok(()) = notices.changed() => notices.mark_changed(),
             }
         }
     }

@@ -98,11 +98,11 @@ pub(crate) async fn hand_in(
     let staying = Vec::from_iter(line.filter(|&rank| !dealing.is_gone(rank)));
     let late = &staying[..staying.len().div_ceil(2)];
     let count = HEIRS_MAX.min(late.len());
-    let heirs =
-        Vec::from_iter(late.iter().copied().cycle().skip(count * context.rank % late.len()).take(count));
+    let in_turn = late.iter().cycle().skip(count * context.rank % late.len()).take(late.len());
+    let mut candidates = in_turn.chain(&staying[late.len()..]).copied();
     let generation = context.keeper.as_ref().expect("its pass is open").generation;
     let stripe = Stripe { origin: (generation, peers.pass(), context.rank), count };
-    for (place, &heir) in heirs.iter().enumerate() {
+    let give = async |(place, heir): (usize, usize)| {
         // A host's load is what it has computed itself.
         let accounts =
             if place == 0 { Accounts { loads: Vec::new(), ..accounts.clone() } } else { lot.no_accounts() };
@@ -112,7 +112,18 @@ pub(crate) async fn hand_in(
             Address::Stripe,
             [encode(&(stripe, accounts))].into_iter().chain(packed).collect(),
         )?;
+        peers.unless_out(peers.receive(heir, Address::Receipt).await)
+    };
+    let (mut heirs, mut homeless) = (vec![context.rank; count], Vec::from_iter(0..count));
+    // An heir that is lost or gets a notice meanwhile is replaced.
+    while !homeless.is_empty() {
+        let next = |place| Some((place, candidates.find(|&rank| !dealing.is_gone(rank))?));
+        let Some(gifts) = homeless.into_iter().map(next).collect::<Option<Vec<_>>>() else {
+            return Ok(());
+        };
+        gifts.iter().for_each(|&(place, heir)| heirs[place] = heir);
+        try_join_all(Vec::from_iter(gifts.into_iter().map(&give))).await?;
+        homeless = Vec::from_iter((0..count).filter(|&place| dealing.is_gone(heirs[place])));
     }
-    try_join_all(heirs.iter().map(|&heir| peers.receive(heir, Address::Receipt))).await?;
     dealing.report_heirs(heirs).await
 }

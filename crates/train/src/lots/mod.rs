@@ -20,6 +20,7 @@ mod offers;
 mod open;
 mod pace;
 mod part;
+mod retries;
 mod share;
 mod survival;
 
@@ -36,8 +37,10 @@ pub(crate) use heirs::{Inherited, hand_in};
 pub(crate) use offers::Offers;
 pub(crate) use open::Lot;
 pub use open::OpenLot;
+pub(crate) use retries::Retries;
 pub(crate) use share::{Share, Shares};
 pub(crate) use survival::Survival;
+pub use survival::{Notices, OUT_ONE_IN_MAX};
 
 use self::pace::Effort;
 use self::part::{Author, Label, Part};
@@ -51,6 +54,9 @@ pub struct Lots(Arc<Mutex<Kept>>);
 struct Kept {
     parts: Vec<Arc<Part>>,
     shares: Vec<share::Held>,
+    retries: Vec<Arc<Retries>>,
+    /// The newest step in which this host has begun a pass.
+    step_begun: u64,
     /// What older parts may take beyond the plan.
     spare_bytes: usize,
     author: Option<Author>,
@@ -84,6 +90,13 @@ pub(crate) struct PassKey {
     pub controllers: blake3::Hash,
 }
 
+impl PassKey {
+    /// Orders the passes of one step. One without a capacity is only a guess, and comes before that with it.
+    fn place(&self) -> (u32, bool) {
+        (self.attempt, self.capacity != u64::MAX)
+    }
+}
+
 impl Keeper {
     fn author(&self, rank: usize) -> Author {
         *self.lots.0.lock().author.get_or_insert((self.generation, rank))
@@ -102,15 +115,29 @@ impl Lots {
         })))
     }
 
-    /// Takes over any sign of wrong arithmetic that `earlier` lots have had.
-    pub fn with_doubts_of(self, earlier: &Self) -> Self {
-        self.0.lock().has_doubts = earlier.0.lock().has_doubts;
+    /// Takes over any sign of wrong arithmetic that `earlier` lots have had, and how far they had come.
+    pub fn in_place_of(self, earlier: &Self) -> Self {
+        let Kept { has_doubts, step_begun, .. } = *earlier.0.lock();
+        let mut kept = self.0.lock();
+        (kept.has_doubts, kept.step_begun) = (has_doubts, step_begun);
+        drop(kept);
         self
     }
 
     /// Frees the parts of `step` and of all earlier ones.
     pub fn forget_up_to(&self, step: u64) {
-        self.0.lock().parts.retain(|part| part.label.key.step > step);
+        let kept = &mut *self.0.lock();
+        kept.parts.retain(|part| part.label.key.step > step);
+        kept.retries.retain(|retries| retries.step > step);
+    }
+
+    pub(crate) fn note_begun(&self, step: u64) {
+        let kept = &mut *self.0.lock();
+        kept.step_begun = kept.step_begun.max(step);
+    }
+
+    pub(crate) fn retries(&self) -> Vec<Arc<Retries>> {
+        self.0.lock().retries.clone()
     }
 
     /// Keeps the next generation from using any host's lots.

@@ -11,7 +11,7 @@ use trimtab_job::placement::{Done, Schedule};
 use trimtab_net::collectives::Communicator;
 
 use super::part::{Loads, LotId, add_loads};
-use super::{Author, Carried, Keeper, Label, Part, PassKey};
+use super::{Author, Carried, Keeper, Label, Part, PassKey, Retries};
 use crate::TrainError;
 use crate::context::Context;
 use crate::exec::{decode, encode};
@@ -23,6 +23,8 @@ struct Offer {
     author: Author,
     labels: Vec<Label>,
     has_doubts: bool,
+    retries: Vec<(u64, u32)>,
+    step_begun: u64,
 }
 
 /// A lot of which every part is there.
@@ -39,6 +41,8 @@ pub(crate) struct Offers {
     own: Vec<Arc<Part>>,
     /// By rank.
     authors: Vec<Author>,
+    /// The newest step that any host has begun in an earlier generation.
+    pub step_begun: u64,
 }
 
 impl Whole {
@@ -54,18 +58,22 @@ impl Whole {
 impl Offers {
     /// All hosts call it together. Each forgets its parts of the lots that are not whole.
     pub async fn agree(keeper: &Keeper, communicator: &Communicator) -> Result<Self, TrainError> {
-        let author = keeper.author(communicator.rank());
+        let (author, retries) = (keeper.author(communicator.rank()), keeper.lots.offered_retries());
         let (mut own, offer) = {
             let kept = keeper.lots.0.lock();
             // Samples stop when a group is cut off, so a host that is always wrong might not have been found out.
             let own = if kept.is_checked { kept.parts.clone() } else { Vec::new() };
             let labels = own.iter().map(|part| part.label.clone()).collect();
-            (own, Offer { author, labels, has_doubts: kept.has_doubts })
+            (own, Offer { author, labels, has_doubts: kept.has_doubts, retries, step_begun: kept.step_begun })
         };
         let offers = communicator.all_gather(encode(&offer)).await?;
         let offers = offers.iter().enumerate().map(|(rank, offer)| decode(rank, offer));
         let offers: Vec<Offer> = offers.collect::<Result<_, _>>()?;
         let authors = offers.iter().map(|offer| offer.author).collect();
+        let step_begun = offers.iter().map(|offer| offer.step_begun).max().unwrap_or(0);
+        let is_doubted = offers.iter().any(|offer| offer.has_doubts);
+        let retries = offers.iter().filter(|_| !is_doubted).map(|offer| offer.retries.clone());
+        Retries::agree(&keeper.lots, communicator, &Vec::from_iter(retries)).await?;
         let whole = whole_lots(offers);
         let is_among = |part: &Part, lots: &[Whole]| lots.iter().any(|it| it.label().lot == part.label.lot);
         own.retain(|part| is_among(part, &whole));
@@ -73,7 +81,12 @@ impl Offers {
         (kept.parts, kept.has_doubts) = (own.clone(), false);
         let lots = choose(whole);
         own.retain(|part| is_among(part, &lots));
-        Ok(Self { lots, own, authors })
+        Ok(Self { lots, own, authors, step_begun })
+    }
+
+    pub(super) fn retain(&mut self, is_kept: impl Fn(PassKey) -> bool) {
+        self.lots.retain(|lot| is_kept(lot.label().key));
+        self.own.retain(|part| is_kept(part.label.key));
     }
 
     pub fn has(&self, key: PassKey) -> bool {
@@ -180,7 +193,13 @@ mod tests {
     }
 
     fn chosen(labels: &[Label], has_doubts: bool) -> Vec<u128> {
-        let offer = |labels, has_doubts| Offer { author: (0, 0), labels, has_doubts };
+        let offer = |labels, has_doubts| Offer {
+            author: (0, 0),
+            labels,
+            has_doubts,
+            retries: Vec::new(),
+            step_begun: 0,
+        };
         let offers = labels.iter().map(|label| offer(vec![label.clone()], false));
         let offers = offers.chain([offer(Vec::new(), has_doubts)]).collect();
         choose(whole_lots(offers)).iter().map(|lot| lot.label().lot.generation).collect()

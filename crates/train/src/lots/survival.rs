@@ -3,7 +3,9 @@
 //! Its links fail singly, and it waits for the leader to say who is out. It then sends no more gradients to owners, and ends with
 //! a share on each host, from which a later generation finishes the step.
 //!
-//! Invariant: a host that is out has no link to this one, so nothing that it sends from then on is heard.
+//! Invariants:
+//! - A host that is out has no link to this one, so nothing that it sends from then on is heard.
+//! - The steward alone decides who hands in its share. Such a *leaver* is out as soon as its link has ended, which is no fault.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,7 +15,20 @@ use trimtab_net::collectives::{Communicator, MeshError, MeshErrorKind};
 
 use super::{OpenLot, PassKey};
 use crate::TrainError;
-use crate::dealing::STEWARD;
+
+/// A pass that has lost more than one host in so many begins again. What is left of its line would be slow, and far from level.
+pub const OUT_ONE_IN_MAX: usize = 3;
+
+/// The hosts that are asked to leave a pass on whole layers.
+#[derive(Clone, Default)]
+pub struct Notices {
+    /// The step that they must leave. Without one it is any.
+    pub step: Option<u64>,
+    /// As in the pass.
+    pub ranks: BTreeSet<usize>,
+    /// Whether the step may end before they go. They then stay if the pass could not outlive them.
+    pub may_end_in_time: bool,
+}
 
 /// What a host and its pass tell each other.
 #[derive(Default)]
@@ -25,6 +40,7 @@ pub(super) struct Outages {
     leavers: watch::Sender<BTreeSet<usize>>,
     /// Both of those together.
     gone: watch::Sender<BTreeSet<usize>>,
+    notices: watch::Sender<Notices>,
     wound_up: SetOnce<()>,
     /// Whether the steward has said so. Hosts that are quicker to seal their shares then close their links.
     is_complete: AtomicBool,
@@ -65,12 +81,31 @@ impl OpenLot {
         self.0.outages.out.send_modify(|out| out.extend(ranks));
     }
 
-    /// Winds it up, and has the hosts of these ranks hand in their shares and end. All of its hosts must be told so. The
-    /// steward stays until it is lost.
-    pub fn hand_in(&self, leavers: &[usize]) {
+    /// Whether it has been told so.
+    pub fn is_wound_up(&self) -> bool {
+        self.0.outages.wound_up.initialized()
+    }
+
+    /// Asks some hosts to hand in their shares and end, beside those that were asked before for the same step. Only the steward
+    /// must be told, and it may be between two passes.
+    pub fn ask_to_leave(&self, mut notices: Notices) {
+        self.0.outages.notices.send_modify(|known| {
+            if known.step == notices.step {
+                notices.ranks.append(&mut known.ranks);
+            }
+            *known = notices;
+        });
+    }
+
+    pub(crate) fn watch_notices(&self) -> watch::Receiver<Notices> {
+        self.0.outages.notices.subscribe()
+    }
+
+    /// Takes in the steward's word that these ranks hand in their shares.
+    pub(crate) fn note_leavers(&self, leavers: &[usize]) {
         self.wind_up();
         for ranks in [&self.0.outages.leavers, &self.0.outages.gone] {
-            ranks.send_modify(|ranks| ranks.extend(leavers.iter().filter(|&&rank| rank != STEWARD)));
+            ranks.send_modify(|ranks| ranks.extend(leavers));
         }
     }
 
@@ -87,6 +122,8 @@ impl OpenLot {
 pub(crate) struct Survival<'a> {
     open: &'a OpenLot,
     communicator: &'a Communicator,
+    /// Whether this host has handed in its share. Its links then end because it closes them.
+    has_left: AtomicBool,
 }
 
 impl<'a> Survival<'a> {
@@ -95,26 +132,37 @@ impl<'a> Survival<'a> {
         *open.0.outages.key.lock() = Some(key);
         open.0.outages.is_complete.store(false, Relaxed);
         open.0.is_open.send_replace(true);
-        Self { open, communicator }
+        Self { open, communicator, has_left: AtomicBool::new(false) }
     }
 
     /// Passes news between the host and the mesh. It ends only if this host itself is out.
     pub async fn follow(&self) -> TrainError {
-        let (mut out, mut known, rank) = (self.open.watch_out(), Vec::new(), self.communicator.rank());
+        let (mut out, mut leavers, rank) =
+            (self.open.watch_out(), self.watch_leavers(), self.communicator.rank());
+        let mut known = Vec::<MeshError>::new();
         loop {
-            for peer in out.borrow_and_update().clone() {
-                if peer == rank {
-                    return MeshError { peer, kind: MeshErrorKind::Closed }.into();
-                }
-                self.communicator.exclude(peer);
+            let leaving = leavers.borrow_and_update().clone();
+            let left = known
+                .iter()
+                .map(|error| error.peer)
+                .filter(|it| leaving.contains(it) && !out.borrow().contains(it));
+            if let left @ [_, ..] = &Vec::from_iter(left)[..] {
+                self.open.leave_out(left);
+            }
+            let ranks = out.borrow_and_update().clone();
+            if ranks.contains(&rank) {
+                return MeshError { peer: rank, kind: MeshErrorKind::Closed }.into();
+            }
+            ranks.iter().for_each(|&peer| self.communicator.exclude(peer));
+            if !self.has_left() {
+                let broken = known.iter().filter(|error| !ranks.contains(&error.peer));
+                self.open.0.outages.broken.send_replace(broken.copied().collect());
             }
             tokio::select! {
                 biased;
                 _ = out.changed() => {}
-                broken = self.communicator.outages(&known) => {
-                    self.open.0.outages.broken.send_replace(broken.clone());
-                    known = broken;
-                }
+                _ = leavers.changed() => {}
+                broken = self.communicator.outages(&known) => known = broken,
             }
         }
     }
@@ -124,11 +172,21 @@ impl<'a> Survival<'a> {
     }
 
     pub fn is_wound_up(&self) -> bool {
-        self.open.0.outages.wound_up.initialized()
+        self.open.is_wound_up()
     }
 
     pub async fn wound_up(&self) {
         self.open.0.outages.wound_up.wait().await;
+    }
+
+    /// Call it when this host has handed in its share. Returns the error that its step ends with, which names itself.
+    pub fn note_left(&self) -> TrainError {
+        self.has_left.store(true, Relaxed);
+        MeshError { peer: self.communicator.rank(), kind: MeshErrorKind::Closed }.into()
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.has_left.load(Relaxed)
     }
 
     /// Leaves the mesh once the others have all that this host has sent, and returns the error that the step ends with.
@@ -139,7 +197,8 @@ impl<'a> Survival<'a> {
             () = self.communicator.close() => {}
             _ = self.follow() => {}
         }
-        let peer = self.open.0.outages.out.borrow().first().copied().unwrap_or(self.communicator.rank());
+        let out = self.open.0.outages.out.borrow().first().copied();
+        let peer = out.filter(|_| !self.has_left()).unwrap_or(self.communicator.rank());
         MeshError { peer, kind: MeshErrorKind::Closed }.into()
     }
 }

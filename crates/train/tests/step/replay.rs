@@ -128,7 +128,9 @@ impl<'a> Pool<'a> {
                     if !open.is_open() {
                         break;
                     }
-                    open.hand_in(&Vec::from_iter(leavers.iter().map(|it| it.0)));
+                    // The steward stays until it is lost.
+                    let ranks = leavers.iter().map(|it| it.0).filter(|&it| it != 0).collect();
+                    open.ask_to_leave(Notices { step: Some(1), ranks, may_end_in_time: false });
                     open.leave_out(&Vec::from_iter(out.iter().map(|it| it.0).filter(|&it| it != rank)));
                 }
             };
@@ -315,6 +317,56 @@ async fn others_repeat_the_first_visits_of_a_replica_that_stands_still() {
     ];
     assert!(backward <= 12 && forward > 12, "{forward} and {backward}");
     assert_eq!(cluster.save(outputs).unwrap().digest(), oracle(&fixture).await);
+}
+
+/// The first span's two replicas stand still in turn, so the head's hand their gradients now to one and now to the other. They are
+/// so many that each has a single credit with either.
+#[tokio::test(start_paused = true)]
+async fn gradients_that_are_handed_back_and_forth_do_not_wait_for_each_others_credits() {
+    let model = ["model.layers=1", "model.hidden=4", "model.expert_width=1", "tokens_per_step=4608"];
+    let flow = [
+        "parallelism.microbatches_in_flight=96",
+        "parallelism.partition_tokens=24",
+        "balance.capacity_factor=inf",
+    ];
+    let fixture = fixture(&[&model[..], &flow].concat());
+    let mut placement = Placement::clone(&fixture.start(2, 0, None).await.trainers[0].context.placement);
+    placement.hosts = HostShape::uniform(12, 3, 1);
+    placement.parallelism.groups[0] = (1..12).chain([0]).collect();
+    placement.parallelism.stage_load_max = f64::INFINITY;
+    let (mut cluster, began) = (fixture.start_with(placement, 0, None).await, tokio::time::Instant::now());
+    let [first, head] = [0, 1].map(|layer| cluster.trainers[0].context.replicas(layer, 1).len());
+    assert!(first == 2 && head >= trimtab_job::placement::WAITING_GRADIENTS, "{first} and {head}");
+    let step = async |trainer: &mut Trainer| {
+        let (rank, mut step) = (trainer.context.rank, Box::pin(trainer.step()));
+        while [1, 2].contains(&rank) {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            let stands_still = began.elapsed().as_secs() / 2 % 2 == rank as u64 % 2;
+            if !stands_still && let Poll::Ready(output) = futures::poll!(&mut step) {
+                return output.unwrap();
+            }
+        }
+        step.await.unwrap()
+    };
+    let steps = join_all(cluster.trainers.iter_mut().map(step));
+    let outputs = tokio::time::timeout(Duration::from_secs(600), steps).await.expect("the pass has hung");
+    assert_eq!(cluster.save(outputs).unwrap().digest(), oracle(&fixture).await);
+}
+
+/// Each generation loses a host in the middle of the first pass that it computes.
+#[tokio::test(start_paused = true)]
+async fn a_step_of_several_attempts_goes_on_from_its_newest() {
+    let fixture = fixture(&["model.layers=3", "optimizer.kind='muon'"]);
+    let mut alone = fixture.start(1, 0, None).await;
+    let oracle = alone.step().await.unwrap().digest();
+    let attempts = 1 + alone.trainers[0].attempts.keys().map(|key| key.1).max().unwrap();
+    assert!(attempts > 1);
+    let (mut pool, crossings) = (Pool::new(&fixture, 12, 0), 4 * fixture.job.batch_layout().microbatches);
+    for victim in (4..).take(attempts as usize) {
+        pool.lose(&[Loss { victim, crossings, fate: Fate::Killed }], 0).await;
+        pool.lots[victim] = no_lots();
+    }
+    assert_eq!(pool.finish().await, (oracle, true));
 }
 
 #[tokio::test(start_paused = true)]

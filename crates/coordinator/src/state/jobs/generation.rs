@@ -305,8 +305,8 @@ impl State {
     pub(super) fn watch_generation(&mut self, roster: Roster, is_self_test: bool) -> Generation {
         let Roster { id, mesh_id, members, sessions, manifest_holders, has_whole_layers } = roster;
         self.change_register(Change::RunBegins { job: &id.job, mesh_id, manifest_holders });
-        // Room for one prepared step, and for each host to say that it serves and to report one fault.
-        let (reports, inbox) = mpsc::channel(2 * members.len() + 1);
+        // Room for one prepared step, and for each host to say that it serves, that it has handed in, and to report one fault.
+        let (reports, inbox) = mpsc::channel(3 * members.len() + 1);
         for member in &members {
             if let Some(session) = self.hosts.get_mut(member).and_then(|host| host.session.as_mut()) {
                 (session.generation, session.running) = (Some((id.clone(), reports.clone())), None);

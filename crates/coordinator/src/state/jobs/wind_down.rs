@@ -16,7 +16,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_protocol::{self as protocol, CommitAck, Fault, GenerationId, SaveOrder};
+use trimtab_protocol::{self as protocol, CommitAck, Fault, GenerationId, SaveOrder, StepToLeave};
 
 use crate::state::health::deadline::USUAL_STEPS_ALLOWED;
 use crate::state::health::progress::Computing;
@@ -36,6 +36,8 @@ pub(crate) const PAUSE_WAIT_MAX: Duration = Duration::from_secs(20);
 /// The update and the save that follow a pass take as long as so many moves of a host's state, and this much more.
 const MOVES_TO_SAVE: f64 = 2.0;
 const SAVE_SLACK: Duration = Duration::from_secs(5);
+/// A step gets a notice that covers this part of what is thought to be left of it, since giving it up costs far more than trying.
+const SHARE_WORTH_A_TRY: f64 = 0.75;
 /// The least that a hand-over costs, which the hosts that join must make up for.
 const HAND_OVER_STEPS: f64 = 0.05;
 /// All hosts wait for about this part of the time that a newcomer's link needs for its state.
@@ -74,6 +76,8 @@ pub(crate) struct WindDown {
     pub(super) deadline: Option<Instant>,
     /// The hosts of whose notices it has been told.
     announced_leavers: BTreeSet<HostId>,
+    /// On whole layers, what it was told with them.
+    step_to_leave: Option<StepToLeave>,
     /// The step after which its hosts have stopped.
     pub(super) last_step: Option<u64>,
     pub(super) wants_a_successor: bool,
@@ -135,16 +139,30 @@ impl WindDown {
     }
 }
 
-impl Live {
-    /// The hosts that have been told to hand in their sums of a pass on whole layers. The steward cannot.
-    pub fn hosts_handing_in(&self) -> impl Iterator<Item = &HostId> {
-        self.wind_down.announced_leavers.iter().filter(|&id| self.steward.as_ref().is_some_and(|it| it != id))
-    }
+/// How far the hosts have come that were told to hand in their sums of a pass on whole layers.
+#[derive(Debug, PartialEq)]
+pub(crate) enum HandIn {
+    UnderWay,
+    /// All have done so, or the pass has ended.
+    Over,
+}
 
-    /// Which of them has done so, if that is all that a `fault` shows. Such a host then closes its links.
-    pub fn has_handed_in(&self, reporter: &HostId, fault: &Fault) -> Option<HostId> {
+impl Live {
+    /// `None` unless the `fault` only tells of a hand-in. Each leaver speaks for itself, and is then added to those that are `done`.
+    pub fn hand_in_shown_by(
+        &self,
+        reporter: &HostId,
+        fault: &Fault,
+        done: &mut BTreeSet<HostId>,
+    ) -> Option<HandIn> {
+        let (leavers, steward) = (&self.wind_down.announced_leavers, self.steward.as_ref()?);
         let Fault::Closed(peer) = fault else { return None };
-        [peer, reporter].into_iter().find(|&end| self.hosts_handing_in().any(|id| id == end)).cloned()
+        // A link between two leavers that both stay in the pass may fail like any other.
+        if !leavers.contains(peer) || leavers.contains(reporter) && reporter != peer && reporter != steward {
+            return None;
+        }
+        done.extend((reporter == peer).then(|| peer.clone()));
+        Some(if reporter == steward || leavers.is_subset(done) { HandIn::Over } else { HandIn::UnderWay })
     }
 
     /// Until when a pause may still wait for finished work.
@@ -178,6 +196,15 @@ impl JobEntry {
         let ends_in_time = self.step_time().is_some() && self.next_step_ends_at(now) + save < deadline;
         let is_in_next_step = |it: Computing| it.step == self.record.saved_step() + 1 && it.share_done < 1.0;
         !ends_in_time && self.live.health.computing().is_some_and(is_in_next_step)
+    }
+
+    /// The step that hosts with this `deadline` are to leave. Once it cannot end in time, it is not thought to again.
+    fn step_to_leave(&self, deadline: Instant, now: Instant) -> StepToLeave {
+        let step = self.record.saved_step() + 1;
+        let is_given_up =
+            self.live.wind_down.step_to_leave == Some(StepToLeave { step, may_end_in_time: false });
+        let may_end_at = now + (self.next_step_ends_at(now) - now).mul_f64(SHARE_WORTH_A_TRY);
+        StepToLeave { step, may_end_in_time: !is_given_up && may_end_at < deadline }
     }
 
     /// A step is also overdue if earlier generations have used up its time, and that says nothing against this one.
@@ -395,13 +422,17 @@ impl State {
         else {
             return;
         };
-        let unannounced = grant.iter().filter(|id| !wind_down.announced_leavers.contains(*id));
+        let step = wind_down.deadline.filter(|_| steward.is_some()).map(|it| entry.step_to_leave(it, now));
+        let is_news =
+            |id: &&HostId| step != wind_down.step_to_leave || !wind_down.announced_leavers.contains(*id);
         let time_left = |id: &HostId| Some((id.clone(), self.notice(id)?.works_until - now));
-        let leavers = Vec::from_iter(unannounced.filter_map(time_left));
+        let leavers = Vec::from_iter(grant.iter().filter(is_news).filter_map(time_left));
         let Some((first, others)) = leavers.split_first() else { return };
-        let order = || protocol::Order::HandIn(generation.clone(), first.clone(), others.to_vec());
+        let order = || protocol::Order::HandIn(generation.clone(), first.clone(), others.to_vec(), step);
         self.orders.extend(grant.iter().map(|id| Order::Tell(id.clone(), order())));
-        self.job(job).live.wind_down.announced_leavers.extend(leavers.into_iter().map(|(id, _)| id));
+        let wind_down = &mut self.job(job).live.wind_down;
+        wind_down.announced_leavers.extend(leavers.into_iter().map(|(id, _)| id));
+        wind_down.step_to_leave = step;
     }
 
     fn ask_for_save(&mut self, job: &JobId) {
@@ -541,7 +572,7 @@ pub(crate) mod tests {
         live.grant.clone_from(&hosts);
         (0..2).for_each(|_| state.announce_leavers(&job, Instant::now()));
         let leavers_in = |order: &Order| match order {
-            Order::Tell(_, protocol::Order::HandIn(_, _, others)) => 1 + others.len(),
+            Order::Tell(_, protocol::Order::HandIn(_, _, others, _)) => 1 + others.len(),
             _ => 0,
         };
         assert_eq!(Vec::from_iter(state.orders.iter().map(leavers_in)), [3; 3]);

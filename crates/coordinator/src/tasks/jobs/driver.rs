@@ -22,6 +22,7 @@ use crate::state::health::links::unverified;
 use crate::state::jobs::generation::{Ending, Generation, Plan};
 use crate::state::jobs::recoveries::{self, push_bounded};
 use crate::state::jobs::successor::JOINING_WAIT_MAX;
+use crate::state::jobs::wind_down::HandIn;
 use crate::state::jobs::{blame, full_disks, own_code, suitability};
 use crate::state::{Duty, Event};
 use crate::tasks::health::links::{self, Investigation};
@@ -197,12 +198,11 @@ impl Driver<'_> {
                 }
                 Report::Failed(fault) => {
                     let live = &self.term.state().jobs[self.job].live;
-                    if let Some(leaver) = live.has_handed_in(&host, &fault).filter(|_| faults.is_empty()) {
-                        handed_in.insert(leaver);
-                        match live.hosts_handing_in().all(|id| handed_in.contains(id)) {
-                            true => return Ok(Ending::Dismissed),
-                            false => continue,
-                        }
+                    let are_closures = faults.iter().all(|(_, it)| matches!(it, Fault::Closed(_)));
+                    match live.hand_in_shown_by(&host, &fault, &mut handed_in) {
+                        Some(HandIn::Over) if are_closures => return Ok(Ending::Dismissed),
+                        Some(_) => continue,
+                        None => {}
                     }
                     faults.push((host, fault));
                     let window =

@@ -1,0 +1,246 @@
+//! A job on whole layers advances whatever comes and goes, and runs no more again than was lost. Equal digests show neither.
+
+use std::collections::BTreeMap;
+
+use rayon::prelude::*;
+use trimtab_chaos::history::Step;
+use trimtab_chaos::nemesis::{Disruption, Node, Phase, Testbed};
+use trimtab_chaos::rng::Rng;
+use trimtab_chaos::sim::{LONG_LINE_VARIANT, Scenario, Scripted, Simulator, Survivals};
+
+const HOSTS: usize = 11;
+const STABLE_HOSTS: usize = 3;
+const MICROBATCHES: u64 = 96;
+const IN_FLIGHT: u64 = 12;
+/// A pass takes about so many times `phase_ms_max`.
+const PHASES_PER_PASS: u64 = 60;
+/// That of the fleet guide. It is longer than any wait that the leader takes for a deadlock.
+const LONG_NOTICE_MS: u64 = 280_000;
+const MUON: &str = "optimizer.kind=muon";
+
+struct Line<'a> {
+    seed: u64,
+    hosts: usize,
+    spares: usize,
+    phase_ms_max: u64,
+    keys: &'a [&'a str],
+}
+
+const LINE: Line<'static> = Line { seed: 0, hosts: HOSTS, spares: 0, phase_ms_max: 1000, keys: &[] };
+
+impl Line<'_> {
+    /// Returns the records of the first `steps`, which have the digests of one host. Phases are short once the `script` has ended.
+    fn run(&self, steps: u64, script: impl FnOnce(&mut Scripted<'_>)) -> Vec<Step> {
+        let batch = [
+            format!("tokens_per_step={}", 8 * MICROBATCHES),
+            format!("parallelism.microbatches_in_flight={IN_FLIGHT}"),
+        ];
+        let keys = [&batch.each_ref().map(String::as_str), self.keys].concat();
+        let run = |scenario: &Scenario, script: Box<dyn FnOnce(&mut Scripted<'_>) + '_>| {
+            let mut records = Vec::new();
+            Simulator::new().unwrap().run_script(self.seed, scenario, &keys, |cluster| {
+                cluster.answers_while_computing = true;
+                cluster.end_random_audits();
+                script(cluster);
+                cluster.weather.phase_ms_max = 10;
+                cluster
+                    .wait_until("clients have seen its steps", |it| seen(it, steps).len() == steps as usize);
+                records = seen(cluster, steps);
+            });
+            records
+        };
+        let (clean, host_count) = (Scenario::clean(LONG_LINE_VARIANT), self.hosts + self.spares);
+        let mut scenario =
+            Scenario { hosts_wanted: self.hosts, spot_hosts: host_count - STABLE_HOSTS, ..clean.clone() };
+        (scenario.layout.host_count, scenario.layout.copies) = (host_count, 2);
+        (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (self.phase_ms_max, 4);
+        let (records, oracle) = (run(&scenario, Box::new(script)), run(&clean, Box::new(|_| ())));
+        let digests = |records: &[Step]| Vec::from_iter(records.iter().map(|it| it.digest.clone()));
+        assert_eq!(digests(&records), digests(&oracle), "seed {}", self.seed);
+        records
+    }
+}
+
+fn seen(cluster: &Scripted<'_>, last: u64) -> Vec<Step> {
+    let history = cluster.recorder().history();
+    let records = history.iter().flat_map(|it| it.seen.records()).filter(|it| it.step <= last);
+    BTreeMap::from_iter(records.map(|it| (it.step, it.clone()))).into_values().collect()
+}
+
+fn recomputed(record: &Step) -> u64 {
+    record.extras["recomputed_microbatches"].as_u64().unwrap()
+}
+
+fn count(cluster: &Scripted<'_>, host: Node, phase: Phase) -> u64 {
+    cluster.phases_of(host).iter().filter(|&&it| it == phase).count() as u64
+}
+
+/// The spot hosts that have routed tokens in this step, and whose layers have at least two other replicas. None is the steward.
+fn replicas(cluster: &Scripted<'_>) -> Vec<Node> {
+    let has_routed = |&host: &Node| !cluster.has_exited(host) && count(cluster, host, Phase::Counts) > 0;
+    cluster.spot_hosts().filter(has_routed).filter(|&host| cluster.fewest_replicas(host) > 2).collect()
+}
+
+/// Waits until about that `share` of the step has been routed in both layers.
+fn await_share(cluster: &mut Scripted<'_>, step: u64, share: f64) {
+    cluster.poll_until("the step is under way", 100, |it| {
+        let routed: u64 = it.layout().hosts().map(|host| count(it, host, Phase::Counts)).sum();
+        it.newest_step_begun() == step && routed as f64 >= share * (2 * MICROBATCHES) as f64
+    });
+}
+
+fn replace(cluster: &mut Scripted<'_>, host: Node) {
+    cluster.disrupt(&[host], Disruption::Kill);
+    cluster.replace_files(host, Default::default());
+    cluster.replace_machine(host);
+    cluster.revive(host);
+}
+
+/// Gives the `leavers` a long notice, so many milliseconds apart. All must be gone within a few phases, and long before the step ends.
+fn send_away(cluster: &mut Scripted<'_>, leavers: &[Node], apart_ms: u64) {
+    let saved = cluster.committed_step();
+    for &host in leavers {
+        assert!(cluster.take_back(host, LONG_NOTICE_MS));
+        cluster.wait(apart_ms);
+    }
+    cluster.wait(12_000);
+    let staying = Vec::from_iter(leavers.iter().filter(|&&host| !cluster.has_exited(host)));
+    assert!(
+        staying.is_empty() && cluster.committed_step() == saved,
+        "{staying:?} of {leavers:?} are still there"
+    );
+}
+
+#[test]
+fn hosts_that_get_notices_together_go_at_once_and_cost_only_what_they_hold() {
+    (0..8u64).into_par_iter().for_each(|seed| {
+        let (step, mut rng) = (1 + seed % 2, Rng::new(seed, "leavers"));
+        // In a later step, this notice would outlast it.
+        let line = Line { seed, phase_ms_max: if step == 1 { 1000 } else { 100 }, ..LINE };
+        let records = line.run(2, |cluster| {
+            await_share(cluster, step, 0.4);
+            cluster.weather.phase_ms_max = 1000;
+            let leavers = &rng.shuffled(replicas(cluster))[..2 + seed as usize / 4];
+            if step == 1 {
+                send_away(cluster, leavers, rng.pick(&[0, 300]));
+            } else {
+                leavers.iter().for_each(|&host| assert!(cluster.take_back(host, 7000)));
+                cluster.wait(5000);
+                assert_eq!(cluster.take_hosts_let_go().len(), leavers.len(), "seed {seed}");
+            }
+            cluster.wait_until("the step is saved", |it| it.committed_step() >= Some(step));
+            assert_eq!(cluster.survivals(), Survivals { finished: 1, completed: 0 }, "seed {seed}");
+        });
+        let again = recomputed(&records[step as usize - 1]);
+        assert!(again <= IN_FLIGHT, "seed {seed}: {again}");
+    });
+}
+
+#[test]
+fn a_spare_that_came_within_the_step_holds_up_no_leaver_when_it_leaves_too() {
+    for is_alone in [false, true] {
+        Line { spares: 1, ..LINE }.run(1, |cluster| {
+            await_share(cluster, 1, 0.2);
+            let spare = cluster.spot_hosts().find(|&host| cluster.phases_of(host).is_empty()).unwrap();
+            let [lost, leaver, ..] = replicas(cluster)[..] else { panic!("it has no replicas") };
+            cluster.disrupt(&[lost], Disruption::Kill);
+            cluster.poll_until("the spare loads", 100, |it| count(it, spare, Phase::Recover) > 0);
+            cluster.wait(3000);
+            send_away(cluster, &[spare, leaver][..2 - usize::from(is_alone)], 0);
+            cluster.wait_until("the step is saved", |it| it.committed_step() >= Some(1));
+            assert_eq!(cluster.survivals(), Survivals { finished: 1, completed: 0 });
+        });
+    }
+}
+
+/// The steward, and the head's only replica.
+fn needed_hosts(cluster: &Scripted<'_>) -> [Node; 2] {
+    [0, cluster.spot_hosts().find(|&host| cluster.fewest_replicas(host) == 1).unwrap()]
+}
+
+#[test]
+fn a_host_that_the_pass_needs_stays_for_a_step_that_fits_its_notice() {
+    (0..2).into_par_iter().for_each(|which| {
+        let records = LINE.run(1, |cluster| {
+            await_share(cluster, 1, 0.4);
+            let leavers = [needed_hosts(cluster)[which], replicas(cluster)[0]];
+            leavers.iter().for_each(|&host| assert!(cluster.take_back(host, LONG_NOTICE_MS)));
+            cluster.wait_until("the step is saved", |it| it.committed_step() >= Some(1));
+        });
+        assert_eq!(recomputed(&records[0]), 0);
+    });
+}
+
+#[test]
+fn it_goes_at_once_if_the_step_cannot_fit_and_the_record_counts_that_step() {
+    (0..2).into_par_iter().for_each(|which| {
+        let records = LINE.run(3, |cluster| {
+            await_share(cluster, 3, 0.2);
+            let leaver = needed_hosts(cluster)[which];
+            assert!(cluster.take_back(leaver, 20_000));
+            cluster.wait(8000);
+            assert_eq!(cluster.take_hosts_let_go(), [leaver]);
+        });
+        assert_eq!(recomputed(&records[2]), MICROBATCHES);
+    });
+}
+
+#[test]
+fn a_host_that_has_returned_from_a_failed_link_takes_part_in_later_hand_ins() {
+    let records = Line { phase_ms_max: 500, ..LINE }.run(6, |cluster| {
+        await_share(cluster, 1, 0.3);
+        let returner = *replicas(cluster).last().unwrap();
+        let link = [(returner, 0), (0, returner)];
+        cluster.cut(&link);
+        cluster.wait_until("the step is saved", |it| it.committed_step() >= Some(1));
+        cluster.mend(&link);
+        await_share(cluster, 6, 0.4);
+        assert!(count(cluster, returner, Phase::Backward) > 0 && cluster.take_waste().restarts == 2);
+        // A newcomer has the end of the line, where heirs are chosen.
+        let leaver = replicas(cluster).into_iter().find(|&host| host != returner).unwrap();
+        assert!(cluster.take_back(leaver, 10_000));
+        cluster.wait(6000);
+        assert_eq!(cluster.take_hosts_let_go(), [leaver]);
+    });
+    assert!(recomputed(&records[5]) <= IN_FLIGHT);
+}
+
+/// Has a change strike a line again and again, less than a pass apart, until two steps are saved.
+fn churn(seed: u64, phase_ms_max: u64) {
+    let mut rng = Rng::new(seed, "churn");
+    let layers = format!("model.layers={}", rng.pick(&[2, 2, 3]));
+    // With Muon the first step takes two passes or more.
+    let keys = [layers.as_str(), if seed % 4 == 3 { "optimizer.kind=adamw" } else { MUON }];
+    let (line, mut lost) = (Line { seed, hosts: 18, spares: 0, phase_ms_max, keys: &keys }, 0);
+    let records = line.run(2, |cluster| {
+        for _ in 0..20 {
+            cluster.wait(phase_ms_max * PHASES_PER_PASS * rng.within(40..=60) / 100);
+            if cluster.committed_step() >= Some(2) {
+                return;
+            }
+            let notice_ms = rng.pick(&[0, 0, 10 * phase_ms_max]);
+            let mut victims = rng.shuffled(replicas(cluster));
+            victims.truncate(if notice_ms == 0 { 1 } else { 2 });
+            victims.iter().for_each(|&host| _ = cluster.take_back(host, notice_ms));
+            cluster.wait(notice_ms);
+            lost += victims.iter().map(|&host| count(cluster, host, Phase::Counts)).sum::<u64>() + IN_FLIGHT;
+            victims.into_iter().for_each(|host| replace(cluster, host));
+        }
+        panic!("seed {seed}: the job has only saved step {:?}", cluster.committed_step());
+    });
+    let again: u64 = records.iter().map(recomputed).sum();
+    println!("seed {seed}: {again} of {lost}");
+    assert!(again <= lost, "seed {seed}: {again} microbatches ran again, and the leavers had {lost}");
+}
+
+/// `TRIMTAB_JOBS=2000` runs more of them.
+#[test]
+fn steps_are_saved_although_every_pass_has_a_change() {
+    let jobs = std::env::var("TRIMTAB_JOBS").map_or(6, |it| it.parse().unwrap());
+    (0..jobs).into_par_iter().for_each(|seed| churn(seed, 1000));
+}
+
+#[test]
+fn so_they_are_if_a_pass_takes_a_quarter_of_an_hour() {
+    churn(0, 16_000);
+}
