@@ -18,3 +18,4 @@
 | [RP5](rp5-a-dead-pass-takes-the-order.md) | A host that had returned from a failed link ignored later hand-ins. |
 | [LM1, RP7](lm1-rp7-a-step-of-two-passes-never-ends.md) | A step that takes two passes was never saved while each pass lost a host. |
 | [Credits](credits-that-wait-for-each-other.md) | Gradient credits could deadlock a pass on whole layers. |
+| [A second standstill](a-probe-that-waited-for-a-second-standstill.md) | The probes for a dead link began 3 s late if some hosts had stirred. |

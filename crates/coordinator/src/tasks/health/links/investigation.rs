@@ -22,6 +22,8 @@ const OVERDUE_SLACK: Duration = Duration::from_secs(5);
 const STEP_TIME_UNKNOWN: Duration = Duration::from_secs(5);
 /// Hosts report a dead link after 6 s, and probes take 3 s. If they begin once all hosts have been idle this long, both end together.
 const IDLE_MIN: Duration = Duration::from_millis(1500);
+/// Hosts that give up waiting for a turn on a dead link do a little more work, and then stand still again.
+const STANDSTILL_COUNTS_FOR: Duration = Duration::from_secs(3);
 /// A job with shorter steps has time to probe after the report.
 const LONG_STEP: Duration = Duration::from_secs(3);
 /// Older probes may have missed a link that has died since.
@@ -182,7 +184,14 @@ pub(crate) async fn probe_when_overdue(term: &Arc<Term>, job: &JobId, members: &
         let due_at = Instant::now() + 2 * usual_step_time(&term.state().jobs[job].live) + OVERDUE_SLACK;
         // Thousands of probes would take turns with the work, and busy hosts would seem unreachable.
         let stands_still = || term.state().jobs[job].live.health.has_stood_still_for(IDLE_MIN);
-        while saved_step() == step && (Instant::now() < due_at || !stands_still()) {
+        let mut is_still_until = Instant::now();
+        while saved_step() == step {
+            if stands_still() {
+                is_still_until = Instant::now() + STANDSTILL_COUNTS_FOR;
+            }
+            if (due_at..is_still_until).contains(&Instant::now()) {
+                break;
+            }
             sleep(POLL).await;
         }
         if saved_step() == step {
