@@ -17,6 +17,7 @@ mod manifest;
 mod mixture;
 mod mounts;
 mod packing;
+mod pool_files;
 mod position;
 #[cfg(feature = "prepare")]
 pub mod prepare;

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - Users can exchange names at any moment, so what counts is where each file lies once it is open.
+//! - No root opens [what is the pool's own](crate::pool_files).
 //! - A file outside the roots is treated as missing, so no refusal tells whether it exists.
 //! - The kernel follows no link for us. One that appeared just then could lead through a folder outside, if that exists.
 
@@ -10,7 +11,6 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::DataError;
 use crate::mounts::within_time;
+use crate::pool_files::{PoolFiles, is_the_pools_own};
 use crate::s3::{Bucket, S3File, canonical_s3_url, is_s3};
 
 /// As in Linux.
@@ -32,7 +33,7 @@ const PRIVATE_EXPORTS: &str = ".trimtab-init";
 
 /// The folders and `s3://` prefixes that jobs may read under, as absolute paths without links. With none, they may read anywhere.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct DataRoots(Vec<OsString>);
+pub struct DataRoots(Vec<OsString>, #[serde(skip)] PoolFiles);
 
 impl DataRoots {
     /// Resolves the roots that a server was given.
@@ -53,8 +54,20 @@ impl DataRoots {
         std::thread::scope(|scope| {
             let lookups = Vec::from_iter(roots.iter().map(|root| scope.spawn(move || resolve(root))));
             let resolved = lookups.into_iter().map(|lookup| lookup.join().expect("a look-up does not panic"));
-            resolved.collect::<Result<_, _>>().map(Self)
+            resolved.collect::<Result<_, _>>().map(|roots| Self(roots, PoolFiles::default()))
         })
+    }
+
+    /// The same without a server's own `folders` and `secrets`. Hosts are not told, since they use only what has a job's digests.
+    pub fn without(self, folders: &[PathBuf], secrets: Vec<PathBuf>) -> Self {
+        let real = |folder: &PathBuf| {
+            let path = folder.clone();
+            let resolve =
+                move || Ok(if is_s3(&path) { canonical_s3_url(&path) } else { follow_links(&path) });
+            within_time(resolve).ok().flatten().or_else(|| std::path::absolute(folder).ok())
+        };
+        let folders = folders.iter().filter(|_| !self.is_empty()).filter_map(real).collect();
+        Self(self.0, PoolFiles { folders, secrets })
     }
 
     /// Whether there are none.
@@ -74,7 +87,13 @@ impl DataRoots {
 
     /// Whether a new job may read at a path without links.
     pub fn allow(&self, real: &Path) -> bool {
-        (self.is_empty() || self.contain(real)) && !is_private(real)
+        !is_private(real) && (self.is_empty() || self.opens(self.iter(), real))
+    }
+
+    /// Whether a path without links lies under one of `folders`, and is not the pool's.
+    fn opens<'a>(&self, folders: impl Iterator<Item = &'a Path>, real: &Path) -> bool {
+        let mut around = folders.filter(|it| real.strip_prefix(it).is_ok_and(|rest| !is_private(rest)));
+        around.any(|given| !self.1.include(real, given))
     }
 
     /// For the files of a job that is being submitted.
@@ -150,19 +169,15 @@ impl Confinement {
     }
 
     fn allows(&self, real: &Path) -> bool {
-        let is_under = |folder: &PathBuf| real.strip_prefix(folder).is_ok_and(|rest| !is_private(rest));
-        if self.roots.allow(real) || self.bound.iter().any(is_under) {
+        if self.roots.allow(real) || self.roots.opens(self.bound.iter().map(PathBuf::as_path), real) {
             return true;
         }
         // On a host a root may be a link, though it is none on the server. This comes last, since another root's mount may hang.
         let folders = self.roots.iter().filter(|root| !is_s3(root) && !self.bound.is_empty());
-        folders.filter_map(|root| follow_links_if(root, is_the_pools_own)).any(|root| is_under(&root))
+        // A user who owns the folder around a root could replace it with a link of their own.
+        let mut targets = folders.filter_map(|root| follow_links_if(root, is_the_pools_own));
+        targets.any(|root| self.roots.opens([&*root].into_iter(), real))
     }
-}
-
-/// A user who owns the folder around a root could replace it with a link of their own.
-fn is_the_pools_own(link: &Path) -> bool {
-    fs::symlink_metadata(link).is_ok_and(|it| [0, rustix::process::geteuid().as_raw()].contains(&it.uid()))
 }
 
 /// A handle that gives no access, to what is at an absolute path, even if that is a link. It fails if a folder on the way is one.

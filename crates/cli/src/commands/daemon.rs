@@ -32,7 +32,7 @@ pub struct Daemon {
     pub dir: PathBuf,
     /// A file with the secret that the pool's processes share; make one with `openssl rand -hex 32`
     #[arg(long, value_name = "FILE", env = "TRIMTAB_SECRET_FILE")]
-    secret_file: PathBuf,
+    pub secret_file: PathBuf,
     /// After a change of the secret, the id that the pool had before, which its folders still name. With `none`, a folder that names no pool is this pool's
     // It lets a process take a folder that names another pool, or none. There is no gain to measure. It is off because
     // a wrong folder brings its pool's users and jobs along. Give it once, after a change of the secret or when the
