@@ -6,14 +6,14 @@
 //! - Plain HTTP is served on loopback only. There it may share a port with TLS.
 //! - The number of connections is bounded, and one that stalls in its handshake or its headers is closed.
 //! - At that bound a new connection replaces one that the leader has yet to serve, so strangers cannot keep users out.
+//!   Nor can a user, whose own connections are replaced first once they are the majority.
 //! - A connection whose client has stopped reading is closed too, because its response holds memory and may
 //!   pin a saved step.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
@@ -32,6 +32,7 @@ use tokio_rustls::TlsAcceptor;
 use trimtab_net::awake::timeout;
 
 use super::tls::Tls;
+use super::users::bearer;
 use crate::api::REVISION_HEADER;
 
 const CONNECTIONS_MAX: usize = 2048;
@@ -69,8 +70,8 @@ pub(super) async fn serve(
     std::io::Error::other("the API's thread has crashed")
 }
 
-/// Whether a request on a connection has succeeded with a token.
-type IsProven = Arc<AtomicBool>;
+/// The hash of the first token with which a request on a connection has succeeded.
+type Holder = Arc<OnceLock<[u8; blake3::OUT_LEN]>>;
 
 async fn accept(
     listener: TcpListener,
@@ -79,24 +80,24 @@ async fn accept(
     router: Router,
     connections_max: usize,
 ) -> ! {
-    let (mut connections, mut unproven) = (JoinSet::new(), Vec::<(IpAddr, IsProven, AbortHandle)>::new());
+    let (mut tasks, mut connections) = (JoinSet::new(), Vec::<(IpAddr, Holder, AbortHandle)>::new());
     loop {
         match listener.accept().await {
             Ok((stream, peer)) => {
-                while connections.try_join_next().is_some() {}
-                unproven.retain(|(_, is_proven, task)| !is_proven.load(Relaxed) && !task.is_finished());
-                if connections.len() >= connections_max {
-                    if let Some(index) = oldest_of_the_busiest(unproven.iter().map(|it| it.0)) {
-                        unproven.remove(index).2.abort();
+                while tasks.try_join_next().is_some() {}
+                connections.retain(|(.., task)| !task.is_finished());
+                if tasks.len() >= connections_max {
+                    if let Some(index) = to_close(&connections) {
+                        connections.remove(index).2.abort();
                     }
-                    connections.join_next().await;
+                    tasks.join_next().await;
                 }
-                let (acceptor, is_proven) = (tls.borrow().acceptor.clone(), IsProven::default());
-                let serving = open(stream, acceptor, plain.clone(), router.clone(), is_proven.clone());
-                unproven.push((
+                let (acceptor, holder) = (tls.borrow().acceptor.clone(), Holder::default());
+                let serving = open(stream, acceptor, plain.clone(), router.clone(), holder.clone());
+                connections.push((
                     peer.ip(),
-                    is_proven,
-                    connections.spawn_local(timeout(CONNECTION_AGE_MAX, serving)),
+                    holder,
+                    tasks.spawn_local(timeout(CONNECTION_AGE_MAX, serving)),
                 ));
             }
             Err(error) => {
@@ -107,31 +108,32 @@ async fn accept(
     }
 }
 
-/// The first place of the address that occurs most often.
-fn oldest_of_the_busiest(addresses: impl Iterator<Item = IpAddr>) -> Option<usize> {
-    let mut counts = BTreeMap::new();
-    for (index, address) in addresses.enumerate() {
-        counts.entry(address).or_insert((0, std::cmp::Reverse(index))).0 += 1;
-    }
-    counts.into_values().max().map(|(_, first)| first.0)
+/// A connection of a user who has over half of all, or else one of a stranger, or else one of the user who has the most.
+fn to_close<Task>(connections: &[(IpAddr, Holder, Task)]) -> Option<usize> {
+    let user = oldest_of_the_busiest(connections.iter().map(|(_, holder, _)| holder.get()));
+    let stranger = oldest_of_the_busiest(connections.iter().map(|it| it.1.get().is_none().then_some(it.0)));
+    user.filter(|(count, _)| 2 * count > connections.len()).or(stranger).or(user).map(|(_, index)| index)
 }
 
-async fn open(
-    stream: TcpStream,
-    tls: TlsAcceptor,
-    plain: Option<Router>,
-    router: Router,
-    is_proven: IsProven,
-) {
+/// How often the most frequent key occurs, and its first place.
+fn oldest_of_the_busiest<Key: Ord>(keys: impl Iterator<Item = Option<Key>>) -> Option<(usize, usize)> {
+    let mut counts = BTreeMap::new();
+    for (index, key) in keys.enumerate().filter_map(|(index, key)| Some((index, key?))) {
+        counts.entry(key).or_insert((0, std::cmp::Reverse(index))).0 += 1;
+    }
+    counts.into_values().max().map(|(count, first)| (count, first.0))
+}
+
+async fn open(stream: TcpStream, tls: TlsAcceptor, plain: Option<Router>, router: Router, holder: Holder) {
     let _ = stream.set_nodelay(true);
     let mut first = [0];
     let Ok(Ok(1)) = timeout(OPENING_TIMEOUT, stream.peek(&mut first)).await else { return };
     let stream = with_write_timeout(stream);
     if let Some(plain) = plain.filter(|_| first != [TLS_HANDSHAKE]) {
-        return serve_http(stream, plain, is_proven).await;
+        return serve_http(stream, plain, holder).await;
     }
     if let Ok(Ok(stream)) = timeout(OPENING_TIMEOUT, tls.accept(stream)).await {
-        serve_http(stream, router, is_proven).await;
+        serve_http(stream, router, holder).await;
     }
 }
 
@@ -144,18 +146,21 @@ fn with_write_timeout<Stream: AsyncRead + AsyncWrite>(stream: Stream) -> Pin<Box
 async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
-    is_proven: IsProven,
+    holder: Holder,
 ) {
     let routes = TowerToHyperService::new(router);
     let service = service_fn(move |request: axum::http::Request<_>| {
         // A standby checks no token itself. Of the leader's own routes, only this one needs none.
         let needs_token = request.uri().path() != "/v1/authority";
-        let (answer, is_proven) = (routes.call(request), is_proven.clone());
+        let token = bearer(request.headers()).filter(|_| needs_token).map(|it| blake3::hash(it.as_bytes()));
+        let (answer, holder) = (routes.call(request), holder.clone());
         async move {
             answer.await.inspect(|answer| {
                 let is_served =
                     answer.status().is_success() && answer.headers().contains_key(REVISION_HEADER);
-                is_proven.fetch_or(needs_token && is_served, Relaxed);
+                if let Some(token) = token.filter(|_| is_served) {
+                    holder.get_or_init(|| token.into());
+                }
             })
         }
     });
@@ -209,7 +214,10 @@ mod tests {
         let (address, tls) =
             (listener.local_addr().unwrap(), Tls::derive(&trimtab_net::Secret::generate()).unwrap());
         let ask = async |client: &mut TcpStream| {
-            client.write_all(b"GET /user HTTP/1.1\r\nHost: pool\r\n\r\n").await.unwrap();
+            client
+                .write_all(b"GET /user HTTP/1.1\r\nHost: pool\r\nAuthorization: Bearer ada\r\n\r\n")
+                .await
+                .unwrap();
             let mut answer = Vec::new();
             while !answer.ends_with(b"\r\n\r\n") {
                 answer.push(client.read_u8().await.unwrap());
@@ -230,7 +238,42 @@ mod tests {
         tasks.spawn_local(accept(listener, watch::channel(tls).1, Some(router.clone()), router, 4));
         tasks.run_until(timeout(Duration::from_secs(60), clients)).await.unwrap();
         let [near, far] = [[127, 0, 0, 1], [127, 0, 0, 2]].map(IpAddr::from);
-        assert_eq!(oldest_of_the_busiest([near, far, far].into_iter()), Some(1));
+        assert_eq!(to_close(&[near, far, far].map(|address| (address, Holder::default(), ()))), Some(1));
+    }
+
+    #[tokio::test]
+    async fn a_user_who_holds_every_connection_keeps_no_other_out() {
+        let router = Router::new().route("/", axum::routing::get(async || ([(REVISION_HEADER, "1")], "")));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, tls) =
+            (listener.local_addr().unwrap(), Tls::derive(&trimtab_net::Secret::generate()).unwrap());
+        let ask = async |client: &mut TcpStream, token: &str| {
+            let request = format!("GET / HTTP/1.1\r\nHost: pool\r\nAuthorization: Bearer {token}\r\n\r\n");
+            client.write_all(request.as_bytes()).await.unwrap();
+            let mut answer = Vec::new();
+            while !answer.ends_with(b"\r\n\r\n") {
+                answer.push(client.read_u8().await.unwrap());
+            }
+        };
+        let clients = async {
+            let mut held = Vec::new();
+            let mut hold = async || {
+                held.push(TcpStream::connect(address).await.unwrap());
+                ask(held.last_mut().unwrap(), "ada").await;
+            };
+            for _ in 0..4 {
+                hold().await;
+            }
+            // It has yet to send a request when the next ones come.
+            let mut other = TcpStream::connect(address).await.unwrap();
+            for _ in 0..8 {
+                hold().await;
+            }
+            ask(&mut other, "bo").await;
+        };
+        let tasks = LocalSet::new();
+        tasks.spawn_local(accept(listener, watch::channel(tls).1, Some(router.clone()), router, 4));
+        tasks.run_until(timeout(Duration::from_secs(60), clients)).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
@@ -238,7 +281,7 @@ mod tests {
         let router = Router::new().route("/", axum::routing::get(async || vec![0_u8; 1 << 20]));
         let ((mut client, server), start) = (tokio::io::duplex(1024), Instant::now());
         client.write_all(b"GET / HTTP/1.1\r\nHost: pool\r\n\r\n").await.unwrap();
-        timeout(2 * WRITE_TIMEOUT, serve_http(with_write_timeout(server), router, IsProven::default()))
+        timeout(2 * WRITE_TIMEOUT, serve_http(with_write_timeout(server), router, Holder::default()))
             .await
             .unwrap();
         assert!(start.elapsed() >= WRITE_TIMEOUT);
@@ -253,7 +296,7 @@ mod tests {
             let start = "GET / HTTP/1.1\r\nHost: pool\r\nConnection: close\r\nPadding: ";
             let request = format!("{start}{}\r\n\r\n", "a".repeat(bytes - start.len() - 4));
             client.write_all(request.as_bytes()).await.unwrap();
-            serve_http(server, router, IsProven::default()).await;
+            serve_http(server, router, Holder::default()).await;
             let mut answer = String::new();
             client.read_to_string(&mut answer).await.unwrap();
             assert!(answer.starts_with(&format!("HTTP/1.1 {status}")), "{bytes} bytes got {answer}");
