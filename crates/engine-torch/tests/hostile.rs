@@ -211,7 +211,6 @@ os.fork(), kept[::4096], time.sleep(2)";
 }
 
 #[test]
-#[should_panic(expected = "it held twice its limit")]
 fn the_buffers_of_sockets_count_toward_the_limit() {
     let source = "import os, socket, time
 (ready, is_ready), (ended, end) = os.pipe(), os.pipe()
@@ -224,8 +223,18 @@ for _ in range(16):
             sent += pairs[-1][0].send(bytes(1 << 18), socket.MSG_DONTWAIT)
         os.write(is_ready, b'!'), os.read(ended, 1), os._exit(0)
 for _ in range(16): os.read(ready, 1)
-time.sleep(2)";
-    assert_ne!(run(true, source).cause, Cause::Exited(0), "it held twice its limit");
+time.sleep(100)";
+    let closes_its_senders = source.replace(
+        "        os.write(is_ready",
+        "        for sender, _ in pairs: sender.close()\n        os.write(is_ready",
+    );
+    for source in [source, &closes_its_senders] {
+        let ending = run(true, source);
+        assert!(ending.to_string().contains("passed its memory limit"), "{ending}");
+    }
+    assert_only_the_sandbox_stops(
+        "socket.socketpair()[0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 22)",
+    );
 }
 
 #[test]

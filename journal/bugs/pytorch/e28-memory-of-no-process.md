@@ -13,3 +13,11 @@
 **Test.** `shared_pages_that_are_no_longer_mapped_count_toward_the_limit`. `the_buffers_of_sockets_count_toward_the_limit` is expected to fail.
 
 **Cost.** The host reads each process's `maps` twice a second, which was not timed. Without root, a shared mapping counts even where it was never written.
+
+## Sockets (G51)
+
+A limit on descriptors was proposed, but 72 processes with 256 each could still hold 4 GB. Each sandbox has a network of its own, however, and the kernel counts its sockets, including those that are closed with data unread.
+The host now charges each for twice a buffer of the usual size. The filter refuses `SO_SNDBUF`, and `splice`, `vmsplice` and `sendfile`, with which a byte can hold a page.
+`the_buffers_of_sockets_count_toward_the_limit` is now an ordinary test, also with closed senders.
+
+An idle socket is charged about 0.4 MB. Pipes are still not charged. Linux bounds them for each account by `fs.pipe-user-pages-soft`, beyond which a new pipe gets two pages.

@@ -17,6 +17,8 @@ const REFUSED: &[libc::c_long] = &[
     // These hold memory that counts toward no process.
     libc::SYS_memfd_create, libc::SYS_memfd_secret, libc::SYS_shmget, libc::SYS_msgget, libc::SYS_semget,
     libc::SYS_mq_open,
+    // With these, each byte in the buffer of a socket or a pipe can hold a whole page.
+    libc::SYS_splice, libc::SYS_vmsplice, libc::SYS_sendfile,
     // The scheduler may give each new session a full share of the processor.
     libc::SYS_setsid,
     // A new user namespace would have every capability. The flags of `clone3` are out of a filter's sight.
@@ -30,16 +32,21 @@ const X32_BIT: libc::c_long = 0x4000_0000;
 
 /// The filter, in the form that bubblewrap reads.
 pub(crate) fn filter() -> Result<Vec<u8>, BackendError> {
-    let if_first_argument = |operation, value: libc::c_int| {
-        let condition = SeccompCondition::new(0, SeccompCmpArgLen::Dword, operation, value as u64)?;
+    let if_argument = |index, operation, value: libc::c_int| {
+        let condition = SeccompCondition::new(index, SeccompCmpArgLen::Dword, operation, value as u64)?;
         SeccompRule::new(vec![condition]).map(|rule| vec![rule])
     };
-    let new_user =
-        if_first_argument(SeccompCmpOp::MaskedEq(libc::CLONE_NEWUSER as u64), libc::CLONE_NEWUSER)?;
+    let new_user = if_argument(0, SeccompCmpOp::MaskedEq(libc::CLONE_NEWUSER as u64), libc::CLONE_NEWUSER)?;
     // Some families, such as the sockets to a hypervisor, ignore network namespaces.
-    let not_local = if_first_argument(SeccompCmpOp::Ne, libc::AF_UNIX)?;
+    let not_local = if_argument(0, SeccompCmpOp::Ne, libc::AF_UNIX)?;
+    // A socket is charged for a buffer of the usual size.
+    let larger_buffer = if_argument(2, SeccompCmpOp::Eq, libc::SO_SNDBUF)?;
     let rules: BTreeMap<_, _> = (REFUSED.iter().map(|&call| (call, Vec::new())))
-        .chain([(libc::SYS_clone, new_user), (libc::SYS_socket, not_local)])
+        .chain([
+            (libc::SYS_clone, new_user),
+            (libc::SYS_socket, not_local),
+            (libc::SYS_setsockopt, larger_buffer),
+        ])
         .flat_map(|(call, rules)| [(call | X32_BIT, rules.clone()), (call, rules)])
         .collect();
     let (refuse, processor) = (SeccompAction::Errno(libc::ENOSYS as u32), std::env::consts::ARCH.try_into()?);

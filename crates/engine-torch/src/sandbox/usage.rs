@@ -19,6 +19,7 @@ const BURST_CPU_SECONDS: f64 = 60.0;
 const OVERUSE_COUNTED_MAX: f64 = 8.0;
 /// About what the kernel needs for an empty file in memory.
 const INODE_BYTES: u64 = 1024;
+const USUAL_SOCKET_BUFFER_BYTES: u64 = 208 << 10;
 /// Reading the mappings of a process with PyTorch takes about a millisecond, so they are read only this often.
 const MAPPINGS_READ_EVERY: Duration = Duration::from_millis(500);
 
@@ -81,7 +82,7 @@ impl Meter {
                 return Err(format!("started more than {} processes", limits.processes_max()));
             }
         }
-        let other_bytes = host_bytes + file_bytes(&processes);
+        let other_bytes = host_bytes + file_bytes(&processes) + socket_bytes(&processes);
         let total = |bytes: fn(&Measured) -> u64| other_bytes + processes.iter().map(bytes).sum::<u64>();
         // The second measure counts the pages that forked processes share only once, but is slow to take.
         if total(|process| process.resident_bytes) > limits.memory_bytes {
@@ -282,6 +283,23 @@ fn file_bytes(processes: &[Measured]) -> u64 {
             (size.f_blocks - size.f_bfree) * size.f_frsize + (size.f_files - size.f_ffree) * INODE_BYTES
         })
         .sum()
+}
+
+/// The most that the sandboxes' sockets can hold. Each sandbox has a network of its own, whose count includes the sockets that
+/// are closed or in transit. Their buffers cannot be enlarged, and the last write may fill one about twice.
+fn socket_bytes(processes: &[Measured]) -> u64 {
+    let network = |folder: &str| fs::read_link(format!("{folder}/ns/net")).ok();
+    let number = |path: &str| read_lossy(path)?.split_whitespace().find_map(|it| it.parse::<u64>().ok());
+    let mut seen = vec![network("/proc/self"), None];
+    let mut sockets = 0;
+    for Measured { folder, .. } in processes {
+        let network = network(folder);
+        if !seen.contains(&network) {
+            seen.push(network);
+            sockets += number(&format!("{folder}/net/sockstat")).unwrap_or(0);
+        }
+    }
+    sockets * 2 * number("/proc/sys/net/core/wmem_default").unwrap_or(USUAL_SOCKET_BUFFER_BYTES)
 }
 
 /// Adds up the lines of a file in `/proc` that begin with one of `names`. `None` if the first is not there.
