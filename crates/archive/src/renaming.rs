@@ -57,11 +57,35 @@ impl Archiver {
         let Some(first) = job.submission.initial_step.as_ref().map(|it| &it.manifest) else {
             return Ok(Vec::new());
         };
-        let asked = Restore { step: Some(first.step), ..asked.clone() };
-        let plan = match self.archive.plan(&asked, true).boxed().await {
-            Err(ArchiveError::Pool(_)) => return Ok(Vec::new()),
-            plan => plan?,
-        };
+        // Each index may have cut the history before that step into other files, and the restore began from the newest of its time.
+        let catalog = self.archive.catalog(&asked.archived).await?;
+        let others = catalog
+            .indices
+            .keys()
+            .filter(|name| name.step >= first.step)
+            .map(|name| Some(format!("{name}.json")));
+        for index in Vec::from_iter([asked.index.clone()].into_iter().chain(others)) {
+            let asked = Restore { step: Some(first.step), index, ..asked.clone() };
+            let plan = match self.archive.plan(&asked, true).boxed().await {
+                Err(ArchiveError::Pool(_)) => continue,
+                plan => plan?,
+            };
+            if let Some(files) = self.manifests_up_to(first, leader, job, &plan, admit).boxed().await? {
+                return Ok(files);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// The manifests that a restore by `plan` writes, if they end with `first`.
+    async fn manifests_up_to(
+        &self,
+        first: &FileId,
+        leader: &Leader,
+        job: &JobView,
+        plan: &Plan,
+        admit: Admit<'_>,
+    ) -> Result<Option<Vec<File>>, ArchiveError> {
         let mut archived = Vec::new();
         for name in Vec::from_iter(plan.manifest.earlier()) {
             if let Some(file) = plan.read(&self.archive, name, true).await? {
@@ -69,14 +93,14 @@ impl Archiver {
             }
         }
         archived.push((&plan.index.manifest, plan.manifest.clone()));
-        let submissions = self.possible_submissions(leader, job, &plan, admit).boxed().await?;
+        let submissions = self.possible_submissions(leader, job, plan, admit).boxed().await?;
         let mut attempts = submissions.into_iter().map(|submission| {
             let mut renaming = Renaming { id: &job.id, submission, names: BTreeMap::new() };
             Vec::from_iter(
                 archived.iter().map(|(name, manifest)| renaming.apply_to(name, &mut manifest.clone())),
             )
         });
-        Ok(attempts.find(|files| files.last().is_some_and(|it| it.id() == first)).unwrap_or_default())
+        Ok(attempts.find(|files| files.last().is_some_and(|it| it.id() == first)))
     }
 
     /// What the first manifests of `job` may have held. The archive, the pool and the job may each have changed since.

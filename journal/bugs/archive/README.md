@@ -73,6 +73,6 @@
 | [UK3, UK4](uk3-uk4-restores-under-a-used-id.md) | A restore ignored its index, and could not put back a renamed manifest. |
 | [E40](e40-files-that-fit-on-too-few-disks.md) | A restore whose files fitted on too few disks failed only after it had written some. |
 | [KP5](kp5-a-muon-jobs-earlier-arithmetic.md) | `restore --job-file` refused the file of an earlier job with Muon. |
-| [WD3](wd3-a-manifest-of-a-kept-step.md) | A job that was restored at a kept step cannot get its manifest back (open). |
+| [WD3](wd3-a-manifest-of-a-kept-step.md) | A job that was restored at a kept step could not get its manifest back. |
 | [An id](a-fork-takes-the-id-of-a-restore.md) | A fork took the id of a restore that a change of leader had cut short. |
 | [Never archived](a-running-job-was-never-archived.md) | With default keys, a running job was never archived. |

@@ -527,7 +527,6 @@ fn a_restored_job_gets_its_manifests_back_after_it_and_its_original_have_changed
 }
 
 #[test]
-#[should_panic(expected = "the manifest stays lost")]
 fn a_job_that_was_restored_at_a_kept_step_gets_its_manifest_back_after_its_original_went_on() {
     let workspace = Workspace::new();
     workspace.run(UP);
@@ -545,7 +544,6 @@ fn a_job_that_was_restored_at_a_kept_step_gets_its_manifest_back_after_its_origi
     workspace.run("cluster down --dir pool");
     [10, 20].into_iter().for_each(|step| lose(&workspace, step, "manifest"));
     workspace.run(UP);
-    let ended = workspace.try_run(restore);
-    assert!(!ended.stderr.contains("neither the pool nor the archive has"), "the manifest stays lost");
-    assert_eq!(ended.status, Some(0), "{}", ended.stderr);
+    assert_eq!(workspace.run(restore)[0]["saved_step"], 20);
+    workspace.ask("export j model --step 10");
 }
