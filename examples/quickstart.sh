@@ -7,8 +7,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-cargo build --release --locked -p trimtab-cli
-trimtab=${CARGO_TARGET_DIR:-target}/release/trimtab
+[[ -v TRIMTAB_BIN ]] || cargo build --release --locked -p trimtab-cli
+trimtab=${TRIMTAB_BIN:-${CARGO_TARGET_DIR:-target}/release/trimtab}
 
 # Only once: a job belongs to its data, so it could not resume after the checkout had changed.
 if ! "$trimtab" data verify data/quickstart >/dev/null 2>&1; then

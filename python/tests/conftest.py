@@ -1,5 +1,6 @@
 """Tests find the program by `TRIMTAB_BIN`, or where `pip install .` put it."""
 
+import contextlib
 import gc
 import os
 import shutil
@@ -69,6 +70,13 @@ def pytest_collection_modifyitems(config, items):
     for number, item in enumerate(items):
         part = number // GROUP_TESTS if name(item) in DIVISIBLE else ""
         item.add_marker(pytest.mark.xdist_group(f"{name(item)}{part}"))
+
+
+@pytest.fixture(scope="session", autouse=True)
+def empty_working_directory(tmp_path_factory):
+    """A job's relative paths are looked for there too, and the quickstart leaves a `data` in the checkout."""
+    with contextlib.chdir(tmp_path_factory.mktemp("cwd")):
+        yield
 
 
 @pytest.fixture(scope="module", autouse=True)

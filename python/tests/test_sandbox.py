@@ -465,3 +465,22 @@ def test_workers_that_are_killed_cost_steps_and_nothing_else(make_lab):
     saved_step = job.status().saved_step
     eventually(lambda: job.status().saved_step > saved_step + 3 or job.status().state == "failed")
     assert (job.status().state, len(job._run("status")[0]["hosts"])) == ("running", 2), job.status().reason
+
+
+@pytest.mark.parametrize("words", ["submit", "sweep --vary=seed=1,2", "restore j --job-file"])
+def test_nor_does_a_client(tmp_path, words):
+    def run(*flags, **variables):
+        (tmp_path / "ran").unlink(missing_ok=True)
+        command = [shutil.which(find_program()), *words.split(), "job.toml", "--dir=pool", *flags]
+        without_bwrap = {**os.environ, "PATH": str(tmp_path / "bin"), **variables}
+        ended = subprocess.run(command, check=False, cwd=tmp_path, env=without_bwrap, capture_output=True, text=True)
+        return (tmp_path / "ran").exists(), "add --allow-unconfined-code" in ended.stderr
+
+    for folder in ["bin", "code"]:
+        (tmp_path / folder).mkdir()
+    (tmp_path / "bin/python3").write_text(f'#!/bin/sh\nexec {sys.executable} "$@"\n')
+    (tmp_path / "bin/python3").chmod(0o755)
+    (tmp_path / "code/model.py").write_text(f"open('{tmp_path}/ran', 'w')")
+    (tmp_path / "job.toml").write_text("steps = 1\ndata.path = 'data'\nmodel = { code = 'code', vocab = 256 }")
+    assert run() == (False, True)
+    assert run("--allow-unconfined-code") == run(TRIMTAB_ALLOW_UNCONFINED_CODE="1") == (True, False)

@@ -1,7 +1,7 @@
 //! Copies of jobs outside the pool, in a folder or an S3-compatible store.
 //!
 //! ```text
-//! .trimtab-archive/format-1                  the marker, which a bare mount point lacks
+//! .trimtab-archive/format-2                  the marker, which a bare mount point lacks
 //! .findings-POOL/HOST.COUNT                  that pool has found that host faulty so often
 //! JOB/claim                                  keeps servers of 14289529 out
 //! JOB/leases/X                               asks prunes to leave the job alone while it is restored

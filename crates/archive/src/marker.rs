@@ -13,7 +13,7 @@ use crate::{Archive, ArchiveError, folder, legacy};
 pub(crate) const MARKER: &str = ".trimtab-archive";
 const FORMAT_PREFIX: &str = "format-";
 /// Raised whenever this version could misread, or prune wrongly, what a later one writes.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 impl Archive {
     /// Makes this place an archive, and returns whether it was none before, with any warnings. The jobs that are there stay.
@@ -30,20 +30,34 @@ impl Archive {
                 ArchiveError::conflict(format!("cannot make the folder {}: {error}", self.place))
             })?;
         }
-        let path = Path::from(format!("{MARKER}/{FORMAT_PREFIX}{FORMAT}"));
-        self.objects.put(&path, "This is an archive of trimtab.\n".into()).await?;
+        self.mark().await?;
         Ok((is_new, legacy::copy_indices(self).await?))
     }
 
-    /// Whether this is a folder that does not exist, in one that has other entries. A mount point exists, and so does a link
-    /// that leads nowhere. Below a bare mount point, the parent is empty or missing.
-    pub fn is_absent_folder(&self) -> bool {
-        let Some(root) = self.folder.clone() else { return false };
-        let look = move || {
-            let is_absent = fs::symlink_metadata(&root).is_err_and(|it| it.kind() == io::ErrorKind::NotFound);
-            Ok(is_absent && fs::read_dir(root.parent().unwrap_or(&root))?.next().is_some())
-        };
-        trimtab_data::within_time(look).unwrap_or(false)
+    /// Its folder, if that does not exist. A mount point exists, and so does a link that leads nowhere.
+    pub fn absent_folder(&self) -> Option<&std::path::Path> {
+        let root = self.folder.clone()?;
+        let error = trimtab_data::within_time(move || fs::symlink_metadata(root)).err()?;
+        self.folder.as_deref().filter(|_| error.kind() == io::ErrorKind::NotFound)
+    }
+
+    /// Keeps out the releases whose prunes could remove what this one is about to write.
+    pub(crate) async fn raise_format(&self) -> Result<(), ArchiveError> {
+        if self.format().await?.ok_or_else(|| self.unmarked())? < FORMAT
+            // The marker may be another account's, and a job is better archived than not.
+            && let Err(error) = self.mark().await
+        {
+            tracing::warn!(
+                "earlier releases can still prune {0}; run `trimtab archive init {0}`: {error}",
+                self.place
+            );
+        }
+        Ok(())
+    }
+
+    async fn mark(&self) -> Result<(), ArchiveError> {
+        let path = Path::from(format!("{MARKER}/{FORMAT_PREFIX}{FORMAT}"));
+        Ok(self.objects.put(&path, "This is an archive of trimtab.\n".into()).await.map(drop)?)
     }
 
     /// Why servers will refuse to write here, if the storage says so within a few seconds. A mount that hangs keeps no program
@@ -64,19 +78,24 @@ impl Archive {
         if self.is_marked().await? { Ok(()) } else { Err(self.unmarked()) }
     }
 
-    pub(crate) fn unmarked(&self) -> ArchiveError {
+    /// The refusal of a place without a marker.
+    pub fn unmarked(&self) -> ArchiveError {
         ArchiveError::Unmarked(self.place.to_string())
     }
 
     /// Fails if the marker is that of a later format.
     pub(crate) async fn is_marked(&self) -> Result<bool, ArchiveError> {
+        Ok(self.format().await?.is_some())
+    }
+
+    async fn format(&self) -> Result<Option<u32>, ArchiveError> {
         let objects = self.list(&MARKER.into()).await?;
         let formats =
             objects.iter().filter_map(|it| it.location.filename()?.strip_prefix(FORMAT_PREFIX)?.parse().ok());
         match formats.max() {
-            Some(..=FORMAT) => Ok(true),
+            Some(known @ ..=FORMAT) => Ok(Some(known)),
             Some(later) => Err(ArchiveError::LaterFormat(later)),
-            None => legacy::has_marker(self).await,
+            None => Ok(legacy::has_marker(self).await?.then_some(0)),
         }
     }
 }

@@ -12,7 +12,8 @@ use trimtab_model::weights::{AdapterFolder, ModelFolder};
 
 use crate::init::open_file;
 use crate::init_defaults::{built_in_keys, named_adapter, named_folder};
-use crate::parse::{look_beside, submitted_table};
+use crate::named_paths::look_beside;
+use crate::parse::submitted_table;
 use crate::{InitConfig, JobError, JobSpec};
 
 impl JobSpec {

@@ -53,6 +53,7 @@ pub struct Evaluation {
 /// How the id ends that the `sweep` command proposes for a job. A server finds the member by itself, and ignores such an id.
 /// One of protocol 14 takes it, and the command then knows the job again by this.
 pub(crate) fn proposed_id_suffix(Submission { job_file, code, .. }: &Submission) -> String {
+    let job_file = job_file.replace(trimtab_job::BEFORE_NAME, "/");
     format!("-{:.8}", blake3::hash(format!("{job_file} {code:?}").as_bytes()).to_hex())
 }
 

@@ -82,3 +82,6 @@
 | [WD2](wd2-a-sweep-with-moved-data.md) | A repeated sweep did not give moved data to changed members. |
 | [Listed twice](one-fault-listed-twice.md) | With `save.every` above 1, the dashboard listed one fault twice. |
 | [Plain HTTP](a-token-in-plain-http.md) | `curl` sent its token to whoever took the port of a stopped server. |
+| [A link to the token](a-link-to-the-administrators-token.md) | A user exported the administrator's token from a pool whose folder lay under a data root. |
+| [Every connection](one-user-held-every-connection.md) | One user could hold all connections of a server. |
+| [Two places](one-name-in-two-places.md) | One job file trained on other data, depending on where it was run. |

@@ -84,3 +84,4 @@
 | [CA10](ca10-megatrons-groups-by-logits.md) | In Megatron-Core, `steer` changed the choice of groups at a bias of zero. |
 | [TR1](tr1-a-late-schedule-of-experts.md) | A late schedule that experts read was silently ignored. |
 | [The order of tests](a-test-that-depended-on-its-process.md) | A test of compiled models failed after another file in the same process. |
+| [In a client](unconfined-code-in-a-client.md) | `submit` ran a model's code without a sandbox, unasked. |

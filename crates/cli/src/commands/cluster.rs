@@ -69,7 +69,7 @@ async fn up(folder: Folder, flags: &Flags, output: Output) -> Outcome {
     }
     if let Some(place) = &settings.archive {
         let is_a_new_cluster = !folder.layout().exists() && !folder.secret().exists();
-        super::client::prepare_archive(place, is_a_new_cluster, output).await?;
+        super::client::prepare_archive(place, is_a_new_cluster.then_some(folder.path()), output).await?;
     }
     let is_new = running.is_none() || !lock.grow(&layout)?;
     let replaced =

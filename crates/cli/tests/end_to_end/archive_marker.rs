@@ -44,14 +44,30 @@ fn nothing_is_written_into_a_bare_mount_point_until_it_is_made_an_archive() {
 fn an_archive_of_a_later_format_and_a_wrong_place_are_refused() {
     let workspace = Workspace::new();
     archive_kept_steps(&workspace);
-    fs::write(workspace.path("archive/.trimtab-archive/format-2"), "").unwrap();
+    fs::write(workspace.path("archive/.trimtab-archive/format-3"), "").unwrap();
     for command in
         ["archive done", "restore done --id again", "archive prune archive", "archive init archive"]
     {
-        assert_refused(&workspace, &format!("{command} --dir pool"), "format 2");
+        assert_refused(&workspace, &format!("{command} --dir pool"), "format 3");
     }
     assert_refused(&workspace, "archive init job.toml", "job.toml");
     assert_refused(&workspace, "archive init other://place", "give a folder");
+}
+
+#[test]
+fn a_server_raises_the_format_before_it_writes_and_a_reader_does_not() {
+    let workspace = Workspace::new();
+    archive_kept_steps(&workspace);
+    workspace.run("cluster down --dir pool");
+    let [earlier, ours] =
+        [1, 2].map(|format| workspace.path(&format!("archive/.trimtab-archive/format-{format}")));
+    fs::rename(&ours, earlier).unwrap();
+    workspace.run("archive prune archive");
+    assert!(!ours.exists());
+    workspace.run(UP);
+    workspace.ask("submit job.toml --id later");
+    workspace.ask("archive later");
+    assert!(ours.exists());
 }
 
 /// Leaves the job `done` as the oldest releases did, with one index and no marker.

@@ -120,12 +120,13 @@ fn a_job_is_fitted_to_a_small_pool_and_archived_there_with_only_its_owners_chang
 
 #[test]
 fn no_archive_is_made_below_a_bare_mount_point() {
-    for place in ["mnt/archive", "mnt/lab/archive"] {
+    for (place, strays) in [("mnt/archive", 0), ("mnt/lab/archive", 0), ("mnt/archive", 1)] {
         let workspace = Workspace::new();
         fs::create_dir(workspace.path("mnt")).unwrap();
+        (0..strays).for_each(|_| fs::write(workspace.path("mnt/NOT_MOUNTED"), "").unwrap());
         let started = workspace.try_run(&format!("cluster up --dir pool --hosts 1 --archive {place}"));
         assert!(started.stderr.contains("archive init"), "{started:?}");
-        assert_eq!(fs::read_dir(workspace.path("mnt")).unwrap().count(), 0);
+        assert_eq!(fs::read_dir(workspace.path("mnt")).unwrap().count(), strays);
     }
 }
 

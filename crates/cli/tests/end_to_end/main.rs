@@ -31,6 +31,7 @@ mod lost_folder;
 mod machines;
 mod majority;
 mod memory;
+mod named_paths;
 mod namesakes;
 mod old_version;
 mod other_users;

@@ -78,11 +78,6 @@ impl Isolation {
             None => Err(SandboxError::NoIsolation("bubblewrap does not return".into())),
         }
     }
-
-    /// Bubblewrap if it works here. This is for code that the caller trusts.
-    pub fn best(environment: &Environment) -> Self {
-        Self::bubblewrap(environment).unwrap_or(Self::None)
-    }
 }
 
 fn does_not_work(why: &str) -> SandboxError {

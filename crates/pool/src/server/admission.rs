@@ -10,7 +10,7 @@ use trimtab_job::{Job, JobSpec, Upload};
 use trimtab_model::torch::Code;
 
 use super::Server;
-use super::data_roots::{check_all_bound, check_bound, resolve};
+use super::data_roots::{check_all_bound, check_bound, check_unambiguous, resolve};
 use super::error::ApiError;
 use super::stable_room::check_stable_room;
 use super::sweep_members::check_same_sample;
@@ -124,6 +124,9 @@ pub(super) fn parse(roots: &DataRoots, job_file: &str) -> Result<JobSpec, ApiErr
 }
 
 fn parse_again(roots: &DataRoots, job_file: &str, earlier: Option<&JobSpec>) -> Result<JobSpec, ApiError> {
+    for (key, named) in JobSpec::named_paths(job_file, &[]).iter().filter(|it| it.0.starts_with("init.")) {
+        check_unambiguous(roots, key, named)?;
+    }
     let find = |named: &Path| resolve(roots, "init.path", named).ok();
     let settings = earlier.and_then(|it| it.settings_for_a_lost_folder(job_file, &[], &roots.opener(), find));
     Ok(JobSpec::parse_with_folder(job_file, &settings.unwrap_or_default(), &roots.opener(), find)?)

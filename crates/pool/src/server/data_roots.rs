@@ -9,27 +9,30 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use trimtab_data::{DataRoots, canonical_s3_url, follow_links, is_s3, name_of, open_without_links};
-use trimtab_job::Job;
+use trimtab_data::{
+    DataRoots, canonical_s3_url, follow_links, is_private, is_s3, name_of, open_without_links,
+};
+use trimtab_job::{BEFORE_NAME, Job, JobError};
 
 use super::error::ApiError;
 
 /// A data set has two files for each source, and a few more.
 const ENTRIES_MAX: usize = 1 << 16;
 
-/// The folder that a job file's `key` names. A relative path is looked up under each folder in turn,
-/// and then taken to be under the first `s3://` root.
+/// The folder that a job file's `key` names. A relative path is looked up under each folder, and then taken to be under the
+/// first `s3://` root.
 pub(super) fn resolve(roots: &DataRoots, key: &str, named: &Path) -> Result<PathBuf, ApiError> {
     if roots.is_empty() {
         return Ok(named.to_owned());
     }
+    check_unambiguous(roots, key, named)?;
     let (on_s3, local): (Vec<_>, Vec<_>) = roots.iter().partition(|root| is_s3(root));
     let mut candidates =
         local.into_iter().chain(on_s3).map(|root| if is_s3(named) { named.into() } else { root.join(named) });
     let folder = candidates.find_map(|path: PathBuf| inside(roots, &path)).ok_or_else(|| {
         let listed: Vec<_> = roots.iter().map(|root| root.display().to_string()).collect();
         ApiError::invalid(format!(
-            "`{key}` ({}) is not a folder under this pool's --data-root ({}); put it there",
+            "`{key}` ({}) is not a folder under this pool's --data-root ({}), or is the pool's own; put it there",
             named.display(),
             listed.join(", ")
         ))
@@ -38,6 +41,22 @@ pub(super) fn resolve(roots: &DataRoots, key: &str, named: &Path) -> Result<Path
         check_entries(roots, key, &folder)?;
     }
     Ok(folder)
+}
+
+/// Fails if a name leads to different folders under two roots, or under a root and where its client has found it.
+pub(super) fn check_unambiguous(roots: &DataRoots, key: &str, path: &Path) -> Result<(), ApiError> {
+    let given = path.to_str().filter(|_| path.is_absolute()).and_then(|it| it.split_once(BEFORE_NAME));
+    let name = given.map_or(path, |(_, name)| name.as_ref());
+    if name.is_absolute() || is_s3(name) {
+        return Ok(());
+    }
+    let under_roots = roots.iter().filter(|root| !is_s3(root)).map(|root| root.join(name));
+    let mut found =
+        given.map(|_| path.into()).into_iter().chain(under_roots).filter_map(|it| inside(roots, &it));
+    let Some(first) = found.next() else { return Ok(()) };
+    found
+        .find(|it| *it != first)
+        .map_or(Ok(()), |second| Err(JobError::ambiguous(key, name, [&first, &second]).into()))
 }
 
 /// Fails unless jobs may read the folder that one has been bound to, whose path has no links.
@@ -60,7 +79,10 @@ pub(super) fn check_all_bound(roots: &DataRoots, job: &Job, parent: Option<&Job>
 
 fn inside(roots: &DataRoots, path: &Path) -> Option<PathBuf> {
     let real = if is_s3(path) { canonical_s3_url(path) } else { follow_links(path) };
-    real.filter(|real| roots.contain(real) && (is_s3(real) || open_without_links(real).is_ok()))
+    real.filter(|real| {
+        (roots.allow(real) || is_private(real) && roots.contain(real))
+            && (is_s3(real) || open_without_links(real).is_ok())
+    })
 }
 
 fn check_entries(roots: &DataRoots, key: &str, folder: &Path) -> Result<(), ApiError> {
@@ -78,9 +100,13 @@ fn check_entries(roots: &DataRoots, key: &str, folder: &Path) -> Result<(), ApiE
             return Err(refuse(folder, &"has too many files to be a data set or a model"));
         }
         let Some(real) = inside(roots, &path) else {
+            // A pool may keep a file of its own beside a data set.
+            if !path.is_symlink() {
+                continue;
+            }
             return Err(refuse(
                 &path,
-                &"is a link that leads out of this pool's --data-root; copy the file instead",
+                &"is a link that leads out of this pool's --data-root, or to a file of the pool; copy the file instead",
             ));
         };
         // Opening a pipe would wait for ever.

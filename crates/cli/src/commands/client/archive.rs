@@ -1,6 +1,6 @@
 //! `trimtab archive` and `trimtab restore`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -66,10 +66,15 @@ async fn init(place: &str, output: Output) -> Outcome {
     output.result(&json!({ "archive": place, "created": is_new }), format_args!("{place} {text}"))
 }
 
-/// For `cluster up`. An existing folder may be a bare mount point, and one that an older cluster misses may lie under one.
-pub async fn prepare_archive(place: &str, is_a_new_cluster: bool, output: Output) -> Outcome {
+/// For `cluster up`. Any folder may be a bare mount point or lie under one, so an archive is made unasked only beside a new
+/// cluster's own folder, where it is as surely mounted as the pool.
+pub async fn prepare_archive(place: &str, new_cluster: Option<&Path>, output: Output) -> Outcome {
     let archive = open(place)?;
-    if is_a_new_cluster && archive.is_absent_folder() {
+    if let Some((cluster, folder)) = new_cluster.zip(archive.absent_folder()) {
+        let real = |path: &Path| path.parent()?.canonicalize().ok();
+        if real(folder).is_none_or(|parent| parent != cluster && Some(parent) != real(cluster)) {
+            return Err(failure(archive.unmarked()));
+        }
         archive.init().await.map_err(failure)?;
     } else if let Some(error) = archive.refusal() {
         output.note(format_args!("warning: no job is archived for now: {error}"));
@@ -151,10 +156,14 @@ pub struct RestoreArgs {
     /// Set a key of that file, as when the job was submitted
     #[arg(long = "set", value_name = "KEY=VALUE", requires = "job_file")]
     sets: Vec<String>,
+    #[command(flatten)]
+    unconfined: submit::Unconfined,
 }
 
 pub async fn restore(args: RestoreArgs, output: Output) -> Outcome {
-    let given = args.job_file.map(|path| submit::read_admitted(path, args.sets)).transpose()?;
+    let may_run_unconfined = args.unconfined.is_allowed(&args.pool);
+    let given =
+        args.job_file.map(|path| submit::read_admitted(path, args.sets, may_run_unconfined)).transpose()?;
     let RestoreArgs { id, skip_damaged, step, index, .. } = args;
     let query = RestoreQuery { id, skip_damaged, step, index, with_job_file: given.is_some() };
     let job = args.pool.connect().await?.client.restore(&args.job, &query, given.as_ref()).await?;

@@ -28,7 +28,7 @@ use trimtab_pool::{Client, ClientError};
 
 pub use self::archive::prepare_archive;
 pub use self::follow::until_done;
-pub use self::submit::{JobFile, note_engine};
+pub use self::submit::{JobFile, has_allowed_unconfined_code, no_sandbox, note_engine};
 pub use self::table::duration;
 use super::run::for_shell;
 use crate::output::Output;

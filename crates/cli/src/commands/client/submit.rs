@@ -1,11 +1,11 @@
 //! `trimtab submit`, and the job file arguments that `trimtab run` shares.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use trimtab_engine_torch::sandbox::{Contents, Environment, Isolation, Limits, Sandbox};
+use trimtab_engine_torch::sandbox::{Contents, Environment, Isolation, Limits, Sandbox, SandboxError};
 use trimtab_job::JobSpec;
-use trimtab_launcher::cluster::NamedPython;
+use trimtab_launcher::cluster::{Folder, Layout, NamedPython};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::torch::{Asked, Code, STOCK_CODE, TorchJob};
 use trimtab_pool::api::{JobStatus, Submission};
@@ -33,6 +33,9 @@ pub struct JobFile {
     /// For the Python package: a table in `model.args` had keys that were not strings
     #[arg(long, hide = true)]
     other_keys: bool,
+    /// Whether its own model may be built here without a sandbox.
+    #[arg(skip)]
+    pub may_run_unconfined: bool,
     /// A pipe cannot be read twice.
     #[arg(skip)]
     text: OnceLock<String>,
@@ -53,7 +56,7 @@ impl JobFile {
     pub fn read(&self, pythons: &[NamedPython], is_admitted: bool) -> Outcome<(JobSpec, Option<Code>)> {
         let (mut spec, code, asked) = self.read_unprobed(false)?;
         if let Some(code) = &code {
-            probe_own_model(&mut spec, code, pythons, Asked { is_admitted, ..asked })?;
+            self.probe_own_model(&mut spec, code, pythons, Asked { is_admitted, ..asked })?;
         }
         Ok((spec, code))
     }
@@ -71,9 +74,8 @@ impl JobFile {
 
     /// What queues it as a new job.
     pub(super) fn submission(&self) -> Outcome<Submission> {
-        let (mut spec, code) = self.read(&[], false)?;
-        make_paths_absolute(&mut spec)?;
-        Ok(Submission::new(None, &spec, code))
+        let (spec, code) = self.read(&[], false)?;
+        self.to_submission(None, spec, code)
     }
 
     pub(super) fn text(&self) -> Outcome<&String> {
@@ -176,6 +178,63 @@ impl JobFile {
         snapshot.fetch_weights()
     }
 
+    /// Builds the model in `model.code` here, so that no server has to run it, and mistakes show at once.
+    fn probe_own_model(
+        &self,
+        spec: &mut JobSpec,
+        code: &Code,
+        pythons: &[NamedPython],
+        asked: Asked,
+    ) -> Outcome {
+        let contents = Contents { code: code.clone(), support: trimtab_engine_torch::support_files() };
+        let vocab = match spec.model.vocab {
+            Some(vocab) => vocab,
+            None => {
+                trimtab_data::Dataset::open(&spec.data.path).map(|data| data.vocab()).map_err(|error| {
+                    Failure::bad_input(format!(
+                        "{error}; if only the pool has the data, set `model.vocab` to its vocabulary"
+                    ))
+                })?
+            }
+        };
+        // The trial runs the job's schedules.
+        if spec.epochs.is_some() {
+            let data = trimtab_data::Dataset::open(&spec.data.path).map_err(|error| {
+                Failure::bad_input(format!(
+                    "{error}; if only the pool has the data, set `steps` in place of `epochs`"
+                ))
+            })?;
+            spec.settle_epochs(&data).bad_input()?;
+        }
+        let torch = spec.torch.clone().unwrap_or_default();
+        let python =
+            pythons.iter().find(|it| it.name == torch.environment).map_or("python3".as_ref(), |it| &*it.path);
+        let environment = Environment::inspect(python).bad_input()?;
+        let memory_bytes = torch.memory_limit_bytes(memory::job_limit_bytes());
+        let limits = Limits { memory_bytes, cores: 1 };
+        // A class of transformers is part of what the user has installed.
+        let is_trusted = self.may_run_unconfined || spec.model.code.as_deref() == Some(STOCK_CODE.as_ref());
+        let isolation = match Isolation::bubblewrap(&environment) {
+            Err(_) if is_trusted => Isolation::None,
+            found => found.map_err(no_sandbox)?,
+        };
+        let sandbox = Sandbox::new(environment, isolation, contents, limits).bad_input()?;
+        spec.probe_model(vocab, |job| {
+            trimtab_engine_torch::probe(&TorchJob { asked, ..job.clone() }, &sandbox)
+        })
+        .bad_input()
+    }
+
+    fn to_submission(
+        &self,
+        id: Option<String>,
+        mut spec: JobSpec,
+        code: Option<Code>,
+    ) -> Outcome<Submission> {
+        spec.make_paths_absolute(&self.path, self.text()?, &self.overrides()).bad_input()?;
+        Ok(Submission::new(id, &spec, code))
+    }
+
     fn read_unprobed(&self, has_id: bool) -> Outcome<(JobSpec, Option<Code>, Asked)> {
         let spec = self.parse()?;
         let mut spec = if has_id { spec } else { spec.refuse_fork().bad_input()? };
@@ -206,36 +265,31 @@ pub fn note_engine(spec: &JobSpec, output: Output) {
     }
 }
 
-/// Builds the model in `model.code` here, so that no server has to run it, and mistakes show at once.
-fn probe_own_model(spec: &mut JobSpec, code: &Code, pythons: &[NamedPython], asked: Asked) -> Outcome {
-    let contents = Contents { code: code.clone(), support: trimtab_engine_torch::support_files() };
-    let vocab = match spec.model.vocab {
-        Some(vocab) => vocab,
-        None => trimtab_data::Dataset::open(&spec.data.path).map(|data| data.vocab()).map_err(|error| {
-            Failure::bad_input(format!(
-                "{error}; if only the pool has the data, set `model.vocab` to its vocabulary"
-            ))
-        })?,
-    };
-    // The trial runs the job's schedules.
-    if spec.epochs.is_some() {
-        let data = trimtab_data::Dataset::open(&spec.data.path).map_err(|error| {
-            Failure::bad_input(format!(
-                "{error}; if only the pool has the data, set `steps` in place of `epochs`"
-            ))
-        })?;
-        spec.settle_epochs(&data).bad_input()?;
+/// For the commands that build a job's own model before they send it to a pool.
+#[derive(clap::Args)]
+pub(super) struct Unconfined {
+    /// Build a job's own model here even if this machine has no sandbox, and so with all your rights
+    // It lets a machine without bubblewrap submit own models. There is no gain to measure. It is off because such code is often
+    // a stranger's. Turn it on only for code that you trust. See journal/bugs/pytorch/unconfined-code-in-a-client.md.
+    #[arg(long, env = "TRIMTAB_ALLOW_UNCONFINED_CODE", value_parser = clap::builder::FalseyValueParser::new())]
+    allow_unconfined_code: bool,
+}
+
+impl Unconfined {
+    pub fn is_allowed(&self, pool: &Pool) -> bool {
+        self.allow_unconfined_code || pool.dir.as_deref().is_some_and(has_allowed_unconfined_code)
     }
-    let torch = spec.torch.clone().unwrap_or_default();
-    let python =
-        pythons.iter().find(|it| it.name == torch.environment).map_or("python3".as_ref(), |it| &*it.path);
-    let environment = Environment::inspect(python).bad_input()?;
-    let memory_bytes = torch.memory_limit_bytes(memory::job_limit_bytes());
-    let limits = Limits { memory_bytes, cores: 1 };
-    let sandbox =
-        Sandbox::new(environment.clone(), Isolation::best(&environment), contents, limits).bad_input()?;
-    spec.probe_model(vocab, |job| trimtab_engine_torch::probe(&TorchJob { asked, ..job.clone() }, &sandbox))
-        .bad_input()
+}
+
+/// Whether the local cluster in `dir` was told to run code without a sandbox.
+pub fn has_allowed_unconfined_code(dir: &Path) -> bool {
+    Folder::at(dir).and_then(|it| Layout::read(&it)).is_ok_and(|it| it.settings.local.allow_unconfined_code)
+}
+
+pub fn no_sandbox(error: SandboxError) -> Failure {
+    Failure::bad_input(format!(
+        "{error}; to run the model's code without a sandbox, and with all your rights, add --allow-unconfined-code"
+    ))
 }
 
 #[derive(clap::Args)]
@@ -252,9 +306,12 @@ pub struct Args {
     /// The job's id. With one, running this command twice queues one job [default: random]
     #[arg(long)]
     id: Option<String>,
+    #[command(flatten)]
+    unconfined: Unconfined,
 }
 
-pub async fn run(args: Args, output: Output) -> Outcome {
+pub async fn run(mut args: Args, output: Output) -> Outcome {
+    args.job.may_run_unconfined = args.unconfined.is_allowed(&args.pool);
     // The server knows the keys of a lost folder, but a class of transformers is built here.
     let folder = JobSpec::init_path_of_file(&args.job.path, args.job.text()?, &args.job.overrides());
     if let (Some(id), Ok(Some(_))) =
@@ -275,18 +332,20 @@ async fn submit(args: &Args, output: Output) -> Outcome {
     let (mut spec, code, asked) = args.job.read_unprobed(args.id.is_some())?;
     if let Some(code) = &code {
         let unprobed = spec.clone();
-        if let Err(refusal) = probe_own_model(&mut spec, code, &[], asked.clone()) {
+        if let Err(refusal) = args.job.probe_own_model(&mut spec, code, &[], asked.clone()) {
             // An earlier version, whose trial refused less, may have begun the job.
             spec = unprobed;
             if !is_admitted(&args.pool, args.id.as_deref()).await
-                || probe_own_model(&mut spec, code, &[], Asked { is_admitted: true, ..asked }).is_err()
+                || args
+                    .job
+                    .probe_own_model(&mut spec, code, &[], Asked { is_admitted: true, ..asked })
+                    .is_err()
             {
                 return Err(refusal);
             }
         }
     }
-    make_paths_absolute(&mut spec)?;
-    let submission = Submission::new(args.id.clone(), &spec, code);
+    let submission = args.job.to_submission(args.id.clone(), spec.clone(), code)?;
     let session = args.pool.connect().await?;
     if args.dry_run.is_asked {
         let estimate = session.client.estimate(&submission, args.dry_run.speeds()).await?;
@@ -302,29 +361,18 @@ async fn submit(args: &Args, output: Output) -> Outcome {
     show_queued(session, &args.pool, &job, args.no_wait, output).await
 }
 
-fn make_paths_absolute(spec: &mut JobSpec) -> Outcome {
-    for (key, path) in spec.paths_mut() {
-        // A folder that is not on this machine is left for the server to find under its data roots.
-        if path.exists() {
-            *path = std::path::absolute(&*path)?;
-        }
-        if path.to_str().is_none() {
-            return Err(Failure::bad_input(format!(
-                "`{key}` leads to a folder whose path is not UTF-8; rename it"
-            )));
-        }
-    }
-    Ok(())
-}
-
 /// The submission of a job that has been admitted before.
-pub(super) fn read_admitted(path: PathBuf, sets: Vec<String>) -> Outcome<Submission> {
-    let (mut spec, code, asked) = JobFile { path, sets, ..Default::default() }.read_unprobed(true)?;
+pub(super) fn read_admitted(
+    path: PathBuf,
+    sets: Vec<String>,
+    may_run_unconfined: bool,
+) -> Outcome<Submission> {
+    let file = JobFile { path, sets, may_run_unconfined, ..Default::default() };
+    let (mut spec, code, asked) = file.read_unprobed(true)?;
     if let Some(code) = &code {
-        probe_own_model(&mut spec, code, &[], Asked { is_admitted: true, ..asked })?;
+        file.probe_own_model(&mut spec, code, &[], Asked { is_admitted: true, ..asked })?;
     }
-    make_paths_absolute(&mut spec)?;
-    Ok(Submission::new(None, &spec, code))
+    file.to_submission(None, spec, code)
 }
 
 /// Says that `job` is queued, and follows it if that is wanted and possible.

@@ -16,6 +16,7 @@ use trimtab_pool::sweep::{CALLER, SweepRun};
 use trimtab_pool::{Client, ClientError};
 
 use self::grid::Axis;
+use super::submit::Unconfined;
 use super::{JobFile, Pool, note_if_stopped};
 use crate::output::Output;
 
@@ -36,6 +37,8 @@ pub struct Args {
     no_wait: bool,
     #[command(flatten)]
     pool: Pool,
+    #[command(flatten)]
+    unconfined: Unconfined,
 }
 
 #[derive(clap::Subcommand)]
@@ -62,9 +65,10 @@ struct Named {
     user: String,
 }
 
-pub async fn run(Args { command, job, vary, no_wait, pool }: Args, output: Output) -> Outcome {
+pub async fn run(Args { command, job, vary, no_wait, pool, unconfined }: Args, output: Output) -> Outcome {
     let (session, sweep, follow) = match (command, job) {
-        (None, Some(file)) => {
+        (None, Some(mut file)) => {
+            file.may_run_unconfined = unconfined.is_allowed(&pool);
             let (name, submissions) = submissions(&file, &vary, output).await?;
             let session = pool.connect().await?;
             let known = match session.client.sweep(CALLER, &name).await {
