@@ -51,3 +51,4 @@
 | [WD7](wd7-an-uneven-steps-memory.md) | Hosts of an unevenly placed Slurm step offered too little memory. |
 | [OU1](ou1-a-repeated-sigterm.md) | A repeated SIGTERM ended a host at once. |
 | [Notices](notices-of-other-systems.md) | Kubernetes, Ray, Slurm and the clouds gave notices that hosts missed or misjudged. |
+| [A stopped fleet](a-stopped-fleet-had-one-copy.md) | `cluster down` left a fleet's jobs with one copy. |

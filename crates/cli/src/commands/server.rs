@@ -163,23 +163,33 @@ async fn serve(args: Args) -> Outcome {
     let (role, roles) = watch::channel(Role::default());
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
+    let folders = Vec::from_iter(args.archive.iter().map(PathBuf::from));
+    let keys = [args.tls.tls_key, args.etcd_tls.etcd_key].into_iter().flatten();
+    let secrets = keys.chain([args.token_file, args.daemon.secret_file]).collect();
     let api = ApiConfig {
         listen,
         tls,
         takes_plain_tokens: args.allow_plain_http,
         secret,
         admin_token,
-        data_roots,
+        data_roots: data_roots.without(&folders, secrets),
         archive: args.archive,
         archive_id: args.archive_id,
         store,
     };
     let (mut terminate, last_role) = (signal(SignalKind::terminate())?, roles.clone());
+    let mut terminate_pool = signal(SignalKind::user_defined1())?;
     let stop = async {
-        terminate.recv().await;
+        let loses_spot_disks = tokio::select! {
+            _ = terminate.recv() => false,
+            _ = terminate_pool.recv() => true,
+        };
         let role = last_role.borrow().clone();
         if let Role::Leading(leader) = role {
             leader.save_before_stopping().await;
+            if loses_spot_disks {
+                leader.evacuate_spot_hosts().await;
+            }
         }
     };
     tokio::select! {

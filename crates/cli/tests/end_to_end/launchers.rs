@@ -245,6 +245,32 @@ fn a_spot_host_whose_slurm_job_is_ended_has_its_work_saved() {
 
 #[test]
 #[ignore = "needs Slurm"]
+fn a_fleet_that_stops_or_restarts_leaves_both_copies_on_its_stable_hosts() {
+    let mut workspace = Workspace::new();
+    let _slurm = start_slurm(&mut workspace, "");
+    for (job, stop) in [("first", "down"), ("second", "up --hosts 2 --notice 20")] {
+        workspace.run("cluster up --dir pool --hosts 2 --spot 1 --on slurm --host-disks disks");
+        wait_until("the spot host", || workspace.run("hosts --dir pool").iter().any(|it| it["id"] == "p0"));
+        workspace.ask(&format!("submit job.toml --id {job} --hosts 3 --set min_hosts=3"));
+        let disks = ["h0", "h1", "p0"].map(|id| workspace.process("pool", id).dir);
+        let shards = |disk: &std::path::PathBuf| {
+            let names = fs::read_dir(disk).unwrap().flatten().flat_map(|it| it.file_name().into_string());
+            Vec::from_iter(
+                names.filter(|it| it.starts_with(&format!("{job}.000000012")) && it.ends_with(".shard")),
+            )
+        };
+        let on_the_spot_host = shards(&disks[2]);
+        assert!(!on_the_spot_host.is_empty());
+        workspace.run(&format!("cluster {stop} --dir pool"));
+        for disk in &disks[..2] {
+            assert!(on_the_spot_host.iter().all(|it| shards(disk).contains(it)), "{job}: {disk:?}");
+        }
+    }
+    workspace.run("cluster down --dir pool");
+}
+
+#[test]
+#[ignore = "needs Slurm"]
 fn one_slurm_step_starts_several_hosts_restarts_each_and_passes_on_its_notice() {
     let mut workspace = Workspace::new();
     let _slurm = start_slurm(&mut workspace, "");

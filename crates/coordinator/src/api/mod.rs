@@ -18,6 +18,7 @@ mod segment_cache;
 pub(crate) mod sequencer;
 pub(crate) mod sharing;
 mod steps;
+mod stopping;
 mod users;
 pub(crate) mod verify;
 pub(crate) mod view;

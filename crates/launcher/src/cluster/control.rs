@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use rustix::process::Signal;
 use trimtab_net::awake::Stopwatch;
 
-use super::backend::{stop_servers, sweep};
+use super::backend::{servers_stop_timeout, stop_servers, sweep};
 use super::folder::{Folder, create_private};
 use super::home::Home;
 use super::layout::{Layout, Lifetime};
@@ -25,8 +25,8 @@ use crate::process::{exists, machine_name, signal};
 const POLL: Duration = Duration::from_millis(5);
 /// This is long, because a client command holds the lock while Slurm schedules a stopped cluster's hosts.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(900);
-const SUPERVISOR_STOP_TIMEOUT: Duration =
-    super::backend::SAVE_TIMEOUT.saturating_add(Duration::from_secs(20));
+/// What a supervisor gets to end the other processes, once the servers have stopped.
+const SUPERVISOR_STOP_TIMEOUT: Duration = Duration::from_secs(20);
 /// Longer than a host's notice.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long client commands get to finish before a cluster is stopped under them.
@@ -171,8 +171,9 @@ impl ClusterLock {
         if let Some(supervisor) = supervisor() {
             signal(supervisor.pid, Signal::TERM);
             signal(supervisor.pid, Signal::CONT);
-            let mut waited = Stopwatch::for_limit(SUPERVISOR_STOP_TIMEOUT);
-            while exists(supervisor.pid) && waited.elapsed() < SUPERVISOR_STOP_TIMEOUT {
+            let limit = servers_stop_timeout(&layout) + SUPERVISOR_STOP_TIMEOUT;
+            let mut waited = Stopwatch::for_limit(limit);
+            while exists(supervisor.pid) && waited.elapsed() < limit {
                 sleep(POLL);
             }
             if exists(supervisor.pid) {

@@ -102,8 +102,12 @@ impl Layout {
     }
 
     /// A backend starts a spot host on any machine, so a folder on a machine's own disk does not count there.
+    pub(super) fn finds_spot_disks_again(&self) -> bool {
+        self.is_local(Role::Spot) || self.settings.host_disks.is_none()
+    }
+
     fn find_spot_disks(&mut self, folder: &Folder) {
-        let are_in_reach = self.is_local(Role::Spot) || self.settings.host_disks.is_none();
+        let are_in_reach = self.finds_spot_disks_again();
         self.spot_disks = numbers_in(&self.host_folders(folder), 'p').filter(|_| are_in_reach).collect();
     }
 

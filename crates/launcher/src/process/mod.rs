@@ -36,10 +36,20 @@ pub fn exists(pid: u32) -> bool {
 /// not be told for a while yet.
 pub fn is_ending(pid: u32) -> bool {
     let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { return true };
-    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-    let pending = field("ShdPnd:").and_then(|mask| u128::from_str_radix(mask, 16).ok()).unwrap_or(0);
     // An exit gives up the memory first.
-    pending >> (Signal::KILL.as_raw() - 1) & 1 == 1 || field("VmSize:").is_none()
+    has_signal(&status, "ShdPnd:", Signal::KILL) || !status.lines().any(|line| line.starts_with("VmSize:"))
+}
+
+/// Whether a process on this machine has a handler for a signal.
+pub fn catches(pid: u32, signal: Signal) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status"))
+        .is_ok_and(|status| has_signal(&status, "SigCgt:", signal))
+}
+
+fn has_signal(status: &str, field: &str, signal: Signal) -> bool {
+    let mask =
+        status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix(field)?.trim(), 16).ok());
+    mask.unwrap_or(0) >> (signal.as_raw() - 1) & 1 == 1
 }
 
 /// Whether a process on this machine is stopped by a signal.

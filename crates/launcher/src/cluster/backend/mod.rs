@@ -23,13 +23,14 @@ use super::processes::{Process, Role};
 use super::settings::Backend;
 use crate::failure::{Failure, Outcome};
 use crate::process::presence::{self, Presence};
-use crate::process::{exists, is_frozen, parent_watch, signal};
+use crate::process::{catches, exists, is_frozen, parent_watch, signal};
 
 /// This is long, because Slurm is slow to cancel a job, and the kernel is slow to end a process with much
 /// memory.
 const STOP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A leader gives up sooner by itself.
-pub(super) const SAVE_TIMEOUT: Duration = Duration::from_secs(25);
+const SAVE_TIMEOUT: Duration = Duration::from_secs(25);
+const EVACUATION_TIMEOUT: Duration = Duration::from_secs(600);
 const ASK_TIMEOUT: Duration = Duration::from_secs(60);
 /// Longer than Slurm takes to place a host for which there is room.
 const ROOM_AWAITED_MAX: Duration = Duration::from_secs(20);
@@ -283,13 +284,28 @@ async fn ask(command: Command) -> Option<String> {
     String::from_utf8(output.stdout).ok().filter(|_| output.status.success())
 }
 
-/// Tells the servers to stop, and waits while the leader has its jobs' finished steps saved.
+/// Whether the stable hosts must take over the spot hosts' copies before the cluster stops.
+fn needs_evacuation(layout: &Layout) -> bool {
+    layout.count(Role::Spot) > 0 && !layout.finds_spot_disks_again()
+}
+
+/// How long [`stop_servers`] may take.
+pub fn servers_stop_timeout(layout: &Layout) -> Duration {
+    SAVE_TIMEOUT + if needs_evacuation(layout) { EVACUATION_TIMEOUT } else { Duration::ZERO }
+}
+
+/// Tells the servers to stop, and waits while the leader has its jobs' finished steps saved on disks that come back.
 pub fn stop_servers(folder: &Folder, layout: &Layout) {
     let presence = |index| Presence::of(&folder.presences().join(Role::Server.id(index)));
     let servers = Vec::from_iter(layout.indices(Role::Server).filter_map(presence).filter(Presence::is_here));
-    servers.iter().for_each(|server| signal(server.pid, Signal::TERM));
-    let mut waited = Stopwatch::for_limit(SAVE_TIMEOUT);
-    while servers.iter().any(|it| exists(it.pid) && !is_frozen(it.pid)) && waited.elapsed() < SAVE_TIMEOUT {
+    for server in &servers {
+        // SIGUSR1 would end a server of an earlier release before it has saved anything.
+        let evacuates = needs_evacuation(layout) && catches(server.pid, Signal::USR1);
+        signal(server.pid, if evacuates { Signal::USR1 } else { Signal::TERM });
+    }
+    let limit = servers_stop_timeout(layout);
+    let mut waited = Stopwatch::for_limit(limit);
+    while servers.iter().any(|it| exists(it.pid) && !is_frozen(it.pid)) && waited.elapsed() < limit {
         sleep(Duration::from_millis(2));
     }
 }

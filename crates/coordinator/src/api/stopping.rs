@@ -1,0 +1,54 @@
+//! Stopping a pool whose spot hosts will not find their disks again.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use trimtab_protocol::vitals::FromHost;
+
+use crate::api::leader::Leader;
+use crate::state::{Event, State};
+
+/// The notice that spot hosts get from a leader that is stopping.
+const NOTICE: Duration = Duration::from_secs(600);
+/// The wait ends once the stable hosts have not grown for so long, as when they are full or away.
+const STANDSTILL_MAX: Duration = Duration::from_secs(45);
+const POLL: Duration = Duration::from_millis(100);
+
+impl Leader {
+    /// Gives every spot host a notice, and waits for a bounded time until stable hosts have made up for their copies.
+    pub async fn evacuate_spot_hosts(&self) {
+        let evacuate = async {
+            let (mut most_bytes, mut grown_at) = (0, Instant::now());
+            while grown_at.elapsed() < STANDSTILL_MAX {
+                // One may join at any moment, and be given copies.
+                let unwarned = {
+                    let state = self.term.state();
+                    let is_unwarned = |id: &&_| {
+                        state.session(id).is_some_and(|it| it.info.is_spot) && state.notice(id).is_none()
+                    };
+                    Vec::from_iter(state.hosts.keys().filter(is_unwarned).cloned())
+                };
+                for host in &unwarned {
+                    self.term.handle(Event::Heard(host, FromHost::Leaving(NOTICE)));
+                    self.term.handle(Event::HandOverIsBehind(host));
+                }
+                if self.term.state().leavers().is_empty() {
+                    return true;
+                }
+                let bytes = stable_bytes(&self.term.state());
+                if bytes > most_bytes {
+                    (most_bytes, grown_at) = (bytes, Instant::now());
+                }
+                sleep(POLL).await;
+            }
+            false
+        };
+        if timeout(NOTICE, self.term.over.run_until_cancelled(evacuate)).await != Ok(Some(true)) {
+            tracing::warn!("stopping, although the stable hosts have not taken all copies of the spot hosts");
+        }
+    }
+}
+
+fn stable_bytes(state: &State) -> u64 {
+    state.hosts.values().filter(|host| !host.is_spot()).map(|host| host.stored_bytes).sum()
+}
