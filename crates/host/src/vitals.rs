@@ -6,7 +6,8 @@ use std::{collections::BTreeMap, convert::Infallible, io, ops::Range, pin::pin, 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use trimtab_checkpoint::files::{Disk, DiskEntry};
+use trimtab_checkpoint::JobId;
+use trimtab_checkpoint::files::{Disk, DiskEntry, Usage};
 use trimtab_net::collectives::Mesh;
 use trimtab_protocol::Report;
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
@@ -204,6 +205,10 @@ impl Disk for MeteredDisk {
 
     fn began_empty(&self) -> bool {
         self.disk.began_empty()
+    }
+
+    async fn usage(&self, job: &JobId) -> io::Result<Option<Usage>> {
+        self.disk.usage(job).await
     }
 
     async fn free_bytes(&self) -> io::Result<u64> {

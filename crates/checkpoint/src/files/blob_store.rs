@@ -14,6 +14,7 @@
 //!   leader with a quorum sends one.
 //! - A removal that comes with the token of a listing takes no file once a later listing has fenced that one off, however
 //!   long it was held up.
+//! - A partial file goes when its write ends, or soon after its writer has died.
 //! - A damaged file is marked and kept, because its other chunks may be the last good copies.
 //! - Work that grows with the number of files never runs on the caller's thread, which may be the one that sends
 //!   heartbeats, and holds no lock that a put takes.
@@ -35,6 +36,7 @@ use futures::future::{join, ready};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 use trimtab_net::Platform;
@@ -54,6 +56,9 @@ use crate::{
 /// sooner if it makes no progress at all.
 const DISK_TIMEOUT: Duration = Duration::from_secs(20);
 const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(1);
+/// Partial files without a writer are looked for so often, and less often the more files there are.
+const SWEEP_PAUSE: Duration = Duration::from_secs(10);
+const SWEEP_PAUSE_PER_FILE: Duration = Duration::from_micros(100);
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// Scrubbing at this rate uses about 1% of a core, and takes a day for a terabyte.
 const SCRUB_BYTES_PER_S: f64 = 12e6;
@@ -150,6 +155,17 @@ struct Inner {
 /// Protects the partial files of a job's process from the scrubber, until it is dropped.
 pub struct JobWrites(#[expect(dead_code, reason = "only its lifetime matters")] Arc<(JobId, u64)>);
 
+/// Removes the partial file of a write that is dropped.
+struct Unfinished(Option<(Arc<dyn Disk>, String)>);
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        if let Some(((disk, partial), runtime)) = self.0.take().zip(Handle::try_current().ok()) {
+            runtime.spawn(async move { with_timeout(0, disk.remove(&partial)).await });
+        }
+    }
+}
+
 impl BlobStore {
     /// The blob store of `host`, on `disk`.
     pub fn new(host: HostId, disk: Arc<dyn Disk>) -> Self {
@@ -204,6 +220,9 @@ impl BlobStore {
     }
 
     async fn usage(&self, job: &JobId) -> Result<Usage, BlobStoreError> {
+        if let Some(usage) = with_timeout(0, self.0.disk.usage(job)).await? {
+            return Ok(usage);
+        }
         let job = job.clone();
         self.survey(move |entries| Usage::of(&job, &entries)).await
     }
@@ -246,7 +265,8 @@ impl BlobStore {
         let limit = limit.or(is_of_a_step.then_some(DiskLimit::CAPACITY));
         let number = self.0.puts.fetch_add(1, Ordering::Relaxed);
         let partial = id.partial_name(&format!("{}{number}", self.0.writer));
-        let _claim = self.claim(&partial);
+        let (_claim, mut unfinished) =
+            (self.claim(&partial), Unfinished(Some((disk.clone(), partial.clone()))));
         let written = async {
             let near_limit = self.reserve_room(id, &partial, limit).await?;
             with_timeout(id.bytes, async {
@@ -264,7 +284,9 @@ impl BlobStore {
             })
             .await
         };
-        if let Err(error) = written.await {
+        let outcome = written.await;
+        unfinished.0 = None;
+        if let Err(error) = outcome {
             // On a full disk the partial file occupies the space that is needed. The short timeout is for a
             // hung disk.
             let _ = timeout(CLEAN_UP_TIMEOUT, disk.remove(&partial)).await;
@@ -517,6 +539,30 @@ impl BlobStore {
     /// Rereads old files to detect bit rot, and removes partial files of interrupted writes. It never
     /// returns.
     pub async fn scrub(&self) {
+        join(self.reread(), self.sweep()).await;
+    }
+
+    /// Removes the partial files that are in two listings, and have no writer.
+    async fn sweep(&self) {
+        let mut seen_before = BTreeSet::new();
+        loop {
+            sleep(SWEEP_PAUSE + SWEEP_PAUSE_PER_FILE.mul_f64(self.file_count() as f64)).await;
+            let surveyed = self.survey(|entries| {
+                BTreeSet::from_iter(
+                    entries.into_iter().map(|it| it.name).filter(|it| it.ends_with(PARTIAL_SUFFIX)),
+                )
+            });
+            let seen = surveyed.await.unwrap_or_default();
+            for name in seen.intersection(&seen_before) {
+                if !self.is_being_written(name) {
+                    let _ = with_timeout(0, self.0.disk.remove(name)).await;
+                }
+            }
+            seen_before = seen;
+        }
+    }
+
+    async fn reread(&self) {
         let (mut seen_before, mut unnoted_bytes) = (BTreeSet::new(), 0);
         let mut noted_damage = String::new();
         loop {
@@ -548,8 +594,6 @@ impl BlobStore {
                         let _ = with_timeout(0, self.0.disk.write(SCRUB_CURSOR, name.into())).await;
                     }
                     sleep(Duration::from_secs_f64(id.bytes.min(1 << 32) as f64 / SCRUB_BYTES_PER_S)).await;
-                } else if name.ends_with(PARTIAL_SUFFIX) && !self.is_being_written(&name) {
-                    let _ = with_timeout(0, self.0.disk.remove(&name)).await;
                 }
             }
             seen_before = seen;

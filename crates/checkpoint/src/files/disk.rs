@@ -22,9 +22,10 @@ use parking_lot::Mutex;
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
 use tokio::time::timeout;
 
-use super::FileId;
-use super::Identity;
 use super::synced::Synced;
+use super::totals::{Tally, Totals};
+use super::{FileId, Identity, Usage};
+use crate::JobId;
 
 /// The alignment of direct I/O, both in memory and on disk.
 const DIRECT_ALIGNMENT: usize = 4096;
@@ -86,6 +87,10 @@ pub trait Disk: Send + Sync {
     fn began_empty(&self) -> bool {
         false
     }
+    /// What it holds, for one `job`, if it can tell without a listing.
+    async fn usage(&self, _job: &JobId) -> io::Result<Option<Usage>> {
+        Ok(None)
+    }
     /// The space left.
     async fn free_bytes(&self) -> io::Result<u64>;
     /// Whether nothing shows that the folder is new, or a restored copy, since it was last sealed.
@@ -102,6 +107,7 @@ pub trait Disk: Send + Sync {
 pub struct LocalDisk {
     folder: Arc<Path>,
     synced: Arc<Synced>,
+    tally: Arc<Tally>,
     /// Refers to the last write that timed out, for as long as its system call has not returned.
     hung: Mutex<Weak<Progress>>,
     capacity_bytes: Option<u64>,
@@ -116,6 +122,7 @@ impl LocalDisk {
         Self {
             folder: folder.into(),
             synced: Arc::default(),
+            tally: Arc::default(),
             hung: Mutex::default(),
             capacity_bytes: None,
             release_thread_memory: || (),
@@ -181,15 +188,6 @@ impl LocalDisk {
         });
         while_it_advances(&progress, async { task.await? }).await
     }
-}
-
-/// What the files in `folder` leave of `capacity_bytes`. A file with several names counts once.
-fn unused_of(capacity_bytes: u64, folder: &Path) -> io::Result<u64> {
-    use std::os::unix::fs::MetadataExt;
-
-    let files = fs::read_dir(folder)?.filter_map(|entry| entry.ok()?.metadata().ok());
-    let lengths = std::collections::BTreeMap::from_iter(files.map(|file| (file.ino(), file.len())));
-    Ok(capacity_bytes.saturating_sub(lengths.values().sum()))
 }
 
 fn no_answer() -> io::Error {
@@ -332,10 +330,22 @@ impl Disk for LocalDisk {
         self.began_empty
     }
 
+    async fn usage(&self, job: &JobId) -> io::Result<Option<Usage>> {
+        let (job, tally, identity) = (job.clone(), self.tally.clone(), self.identity.clone());
+        self.look(move |folder, progress| {
+            identity.map_or(Ok(()), |identity| identity.check()).map_err(io::Error::other)?;
+            tally.read(folder, progress, |totals| Some(totals.usage(&job)))
+        })
+        .await
+    }
+
     async fn free_bytes(&self) -> io::Result<u64> {
-        let capacity_bytes = self.capacity_bytes;
-        self.look(move |folder, _| {
-            let unused = capacity_bytes.map_or(Ok(u64::MAX), |bytes| unused_of(bytes, folder))?;
+        let (capacity_bytes, tally) = (self.capacity_bytes, self.tally.clone());
+        self.look(move |folder, progress| {
+            let unused = match capacity_bytes {
+                Some(bytes) => bytes.saturating_sub(tally.read(folder, progress, Totals::taken_bytes)?),
+                None => u64::MAX,
+            };
             let space = rustix::fs::statvfs(folder)?;
             Ok(space.f_bavail.saturating_mul(space.f_frsize).min(unused))
         })

@@ -43,9 +43,9 @@ pub struct NoRoom {
 }
 
 /// What a folder holds, from one job's point of view.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Usage {
-    pub used_bytes: u64,
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Usage {
+    pub(super) used_bytes: u64,
     stored_bytes: u64,
     /// What the job's partial files have yet to write, and those of other jobs.
     own_claimed_bytes: u64,
@@ -53,23 +53,33 @@ pub(super) struct Usage {
 }
 
 impl Usage {
-    pub fn of(job: &JobId, entries: &[DiskEntry]) -> Self {
-        let mut usage = Self { stored_bytes: stored_bytes(entries), ..Self::default() };
-        for DiskEntry { name, bytes, .. } in entries {
+    pub(super) fn of(job: &JobId, entries: &[DiskEntry]) -> Self {
+        let files = || entries.iter().map(|it| (it.name.as_str(), it.bytes));
+        let own = files().filter(|(name, _)| FileId::job_in_name(name) == job.as_str());
+        Self::new(job, [own.map(|it| it.1).fold(0, u64::saturating_add), stored_bytes(entries)], files())
+    }
+
+    /// `files` are names and lengths, and include all partial files.
+    pub(super) fn new<'a>(
+        job: &JobId,
+        [used_bytes, stored_bytes]: [u64; 2],
+        files: impl Iterator<Item = (&'a str, u64)>,
+    ) -> Self {
+        let mut usage = Self { used_bytes, stored_bytes, ..Self::default() };
+        for (name, bytes) in files {
             let is_own = FileId::job_in_name(name) == job.as_str();
             let claimed = if is_own { &mut usage.own_claimed_bytes } else { &mut usage.others_claimed_bytes };
-            let unwritten_bytes = FileId::of_partial(name).map_or(0, |id| id.bytes.saturating_sub(*bytes));
+            let unwritten_bytes = FileId::of_partial(name).map_or(0, |id| id.bytes.saturating_sub(bytes));
             *claimed = claimed.saturating_add(unwritten_bytes);
-            usage.used_bytes = usage.used_bytes.saturating_add(if is_own { *bytes } else { 0 });
         }
         usage
     }
 
-    pub fn without_claims(self) -> Self {
+    pub(super) fn without_claims(self) -> Self {
         Self { own_claimed_bytes: 0, others_claimed_bytes: 0, ..self }
     }
 
-    pub fn check(self, limit: DiskLimit, free_bytes: u64) -> Result<(), NoRoom> {
+    pub(super) fn check(self, limit: DiskLimit, free_bytes: u64) -> Result<(), NoRoom> {
         let Self { used_bytes, stored_bytes, own_claimed_bytes, others_claimed_bytes } = self;
         // A greedy job's claim that is about to be refused must not stop one that keeps to its estimate.
         let is_within_estimate = ![DiskLimit::CAPACITY, DiskLimit::RESTORE].contains(&limit)
@@ -99,11 +109,14 @@ pub(super) fn has_ample_room(bytes: u64, stored_bytes: u64, free_bytes: u64) -> 
 
 /// What the files of all jobs take. What forks share counts once.
 pub(super) fn stored_bytes(entries: &[DiskEntry]) -> u64 {
-    // A partial file is no link, though a step that is computed again has the same content.
-    let contents = entries.iter().map(|DiskEntry { name, bytes, .. }| {
-        (FileId::hash_in_name(name).filter(|_| FileId::of_partial(name).is_none()).unwrap_or(name), *bytes)
-    });
+    let contents = entries.iter().map(|it| (content_key(&it.name), it.bytes));
     BTreeMap::from_iter(contents).into_values().fold(0, u64::saturating_add)
+}
+
+/// The part of a name that all links of one file have in common.
+pub(super) fn content_key(name: &str) -> &str {
+    // A partial file is no link, though a step that is computed again has the same content.
+    FileId::hash_in_name(name).filter(|_| FileId::of_partial(name).is_none()).unwrap_or(name)
 }
 
 /// What a job may still add to a disk once it has written `bytes` there, or else how much room it lacks for them.

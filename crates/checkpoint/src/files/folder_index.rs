@@ -19,34 +19,65 @@ use super::synced::FileVersion;
 /// The kernel does not see what another machine does to a shared file system.
 const AGE_MAX: Duration = Duration::from_secs(60);
 
-pub(super) struct FolderIndex {
+/// The kernel's events about one folder.
+pub(super) struct FolderEvents {
     /// An inotify instance.
     events: OwnedFd,
-    /// As of the last refresh.
+    /// As of the last call.
     folder: fs::Metadata,
     begun_at: Instant,
+}
+
+impl FolderEvents {
+    /// `None` if the folder cannot be watched.
+    pub fn begin(folder: &Path) -> Option<Self> {
+        let (metadata, events) =
+            (fs::metadata(folder).ok()?, inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?);
+        let names = WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVE;
+        inotify::add_watch(&events, folder, names | WatchFlags::MODIFY | WatchFlags::ATTRIB).ok()?;
+        Some(Self { events, folder: metadata, begun_at: Instant::now() })
+    }
+
+    /// The files that have changed since the last call. `None` if there may be others.
+    pub fn changed_names(&mut self, folder: &Path) -> Option<BTreeSet<String>> {
+        let before = std::mem::replace(&mut self.folder, fs::metadata(folder).ok()?);
+        let names = self.read_names()?;
+        let is_replaced = (before.dev(), before.ino()) != (self.folder.dev(), self.folder.ino());
+        let is_unexplained = names.is_empty() && before.modified().ok() != self.folder.modified().ok();
+        if !names.is_empty() && !is_replaced {
+            // Some of those changes may have come after the first look.
+            self.folder = fs::metadata(folder).ok().filter(|it| it.ino() == before.ino())?;
+        }
+        (!is_replaced && !is_unexplained && self.begun_at.elapsed() <= AGE_MAX).then_some(names)
+    }
+
+    /// An event without a name says that others were lost, or that something has happened to the folder itself.
+    fn read_names(&self) -> Option<BTreeSet<String>> {
+        let (mut buffer, mut names) = ([MaybeUninit::uninit(); 16 << 10], BTreeSet::new());
+        let mut reader = inotify::Reader::new(&self.events, &mut buffer);
+        loop {
+            match reader.next() {
+                Ok(event) => names.extend(event.file_name()?.to_str().map(str::to_owned)),
+                Err(error) => return (error == Errno::AGAIN).then_some(names),
+            }
+        }
+    }
+}
+
+pub(super) struct FolderIndex {
+    events: FolderEvents,
     pub files: BTreeMap<String, FileVersion>,
 }
 
 impl FolderIndex {
     /// An empty one, for the files of a scan that begins afterwards. `None` if the folder cannot be watched.
     pub fn begin(folder: &Path) -> Option<Self> {
-        let (metadata, events) =
-            (fs::metadata(folder).ok()?, inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?);
-        let names = WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVE;
-        inotify::add_watch(&events, folder, names | WatchFlags::MODIFY | WatchFlags::ATTRIB).ok()?;
-        Some(Self { events, folder: metadata, begun_at: Instant::now(), files: BTreeMap::new() })
+        Some(Self { events: FolderEvents::begin(folder)?, files: BTreeMap::new() })
     }
 
     /// Looks at the files that have changed.
     pub fn refresh(mut self, folder: &Path) -> Option<Self> {
-        let before = std::mem::replace(&mut self.folder, fs::metadata(folder).ok()?);
-        let names = self.changed_names()?;
-        let is_replaced = (before.dev(), before.ino()) != (self.folder.dev(), self.folder.ino());
-        let is_unexplained = names.is_empty() && before.modified().ok() != self.folder.modified().ok();
-        if is_replaced || is_unexplained || self.begun_at.elapsed() > AGE_MAX {
-            return None;
-        }
+        let names = self.events.changed_names(folder)?;
         let mut inodes = BTreeSet::new();
         for name in &names {
             inodes.extend(self.look_at(folder, name).into_iter().flatten().map(|version| version.inode));
@@ -66,18 +97,6 @@ impl FolderIndex {
         let old = self.files.remove(name);
         self.files.extend(new.map(|new| (name.to_owned(), new)));
         [old, new]
-    }
-
-    /// An event without a name says that others were lost, or that something has happened to the folder itself.
-    fn changed_names(&self) -> Option<BTreeSet<String>> {
-        let (mut buffer, mut names) = ([MaybeUninit::uninit(); 16 << 10], BTreeSet::new());
-        let mut reader = inotify::Reader::new(&self.events, &mut buffer);
-        loop {
-            match reader.next() {
-                Ok(event) => names.extend(event.file_name()?.to_str().map(str::to_owned)),
-                Err(error) => return (error == Errno::AGAIN).then_some(names),
-            }
-        }
     }
 }
 

@@ -21,6 +21,7 @@ mod precedence;
 mod service;
 mod source;
 mod synced;
+mod totals;
 mod watch;
 
 pub use acknowledged::Continuity;
@@ -28,7 +29,7 @@ pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use changes::KnownFiles;
 pub use client::{FileClient, FileError};
 pub use disk::{Disk, DiskEntry, LocalDisk};
-pub use disk_limit::{DiskLimit, NoRoom, disk_margin, disk_reserve};
+pub use disk_limit::{DiskLimit, NoRoom, Usage, disk_margin, disk_reserve};
 pub(crate) use file::FileIdV2;
 pub use file::{File, FileId, Kind};
 pub use identity::{Identity, IdentityError, NO_POOL, Owner, SEAL_RENEWAL, pool_id};
