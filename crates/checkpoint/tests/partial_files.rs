@@ -116,10 +116,14 @@ async fn the_partial_file_of_a_dead_writer_does_not_wait_for_the_scrubbers_pass(
     for step in 1..=20 {
         store.put(&file("a", step), None).await.unwrap();
     }
-    std::fs::write(folder.path().join(format!("{}.job-0.partial", file("z", 1).id())), "wei").unwrap();
     disk.hangs.store(true, Relaxed);
+    let die_within_a_pass = async {
+        disk.is_hung.notified().await;
+        std::fs::write(folder.path().join(format!("{}.job-0.partial", file("z", 1).id())), "wei").unwrap();
+        timeout(Duration::from_secs(30), until_no_partial_file_is_left(folder.path())).await
+    };
     tokio::select! {
         () = store.scrub() => unreachable!("it never returns"),
-        swept = timeout(Duration::from_secs(30), until_no_partial_file_is_left(folder.path())) => swept.unwrap(),
+        swept = die_within_a_pass => swept.unwrap(),
     }
 }

@@ -186,7 +186,8 @@ pub async fn serve_until_notice(
             tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
         }
     };
-    let files = FileClient::new(endpoint.clone(), Some(blob_store.clone()));
+    let files =
+        FileClient::new(endpoint.clone(), Some(blob_store.clone())).beside_a_job_of(info.memory_bytes);
     let notice = async {
         let exits_at = exits_at.clone().await;
         files.hold_nothing_back();

@@ -86,7 +86,7 @@ impl Connection {
     pub fn split(self) -> (Sender, Receiver) {
         assert!(self.deferred.is_none(), "a mesh connection must be opened, or it would not be encrypted");
         let (reader, writer) = tokio::io::split(self.stream);
-        let timeout = Some(DEFAULT_TIMEOUT);
+        let (timeout, moved_bytes) = (Some(DEFAULT_TIMEOUT), Arc::<AtomicU64>::default());
         let protocol = self.peer_protocol.min(Protocols::ours().newest);
         let receiver = Receiver {
             protocol,
@@ -96,9 +96,18 @@ impl Connection {
             waited: None,
             activity: Arc::default(),
             meter: self.meter.clone(),
+            moved_bytes: moved_bytes.clone(),
         };
         (
-            Sender { protocol, writer, timeout, torn: false, stays_on_machine: false, meter: self.meter },
+            Sender {
+                protocol,
+                writer,
+                timeout,
+                torn: false,
+                stays_on_machine: false,
+                meter: self.meter,
+                moved_bytes,
+            },
             receiver,
         )
     }
@@ -113,6 +122,7 @@ pub struct Sender {
     torn: bool,
     stays_on_machine: bool,
     meter: Arc<TrafficMeter>,
+    moved_bytes: Arc<AtomicU64>,
 }
 
 impl Sender {
@@ -122,6 +132,11 @@ impl Sender {
     /// The newest that both ends speak.
     pub fn protocol(&self) -> u32 {
         self.protocol
+    }
+
+    /// Counts the bytes of the frames that its connection has carried, both ways.
+    pub fn moved_bytes(&self) -> Arc<AtomicU64> {
+        self.moved_bytes.clone()
     }
 
     /// Sets how long a send may go without transferring a byte. `None` disables the timeout.
@@ -220,6 +235,7 @@ impl Sender {
                 0 => return Err(ConnectionError::Closed),
                 written => {
                     self.meter.note_sent(written);
+                    self.moved_bytes.fetch_add(written as u64, Relaxed);
                     IoSlice::advance_slices(&mut slices, written);
                 }
             }
@@ -237,6 +253,7 @@ pub struct Receiver {
     waited: Option<Stopwatch>,
     activity: Arc<Activity>,
     meter: Arc<TrafficMeter>,
+    moved_bytes: Arc<AtomicU64>,
 }
 
 /// A receiver's progress, which another task reads to check that the peer is alive.
@@ -274,10 +291,12 @@ impl Receiver {
                     .await
                     .inspect(|&bytes| self.meter.note_received(bytes));
             self.waited = None;
-            match read? {
-                0 => return Err(ConnectionError::Closed),
-                bytes => self.activity.frame_bytes.fetch_add(bytes as u64, Relaxed),
-            };
+            let bytes = read? as u64;
+            if bytes == 0 {
+                return Err(ConnectionError::Closed);
+            }
+            self.activity.frame_bytes.fetch_add(bytes, Relaxed);
+            self.moved_bytes.fetch_add(bytes, Relaxed);
             let frame = self.decoder.advance(limit_bytes)?;
             self.activity.heard.store(true, Relaxed);
             self.activity.inside_frame.store(self.decoder.is_inside_frame(), Relaxed);

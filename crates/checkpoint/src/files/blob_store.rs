@@ -56,7 +56,7 @@ use crate::{
 /// sooner if it makes no progress at all.
 const DISK_TIMEOUT: Duration = Duration::from_secs(20);
 const CLEAN_UP_TIMEOUT: Duration = Duration::from_secs(1);
-/// Partial files without a writer are looked for so often, and less often the more files there are.
+/// During a pass, partial files without a writer are looked for so often, and less often the more files there are.
 const SWEEP_PAUSE: Duration = Duration::from_secs(10);
 const SWEEP_PAUSE_PER_FILE: Duration = Duration::from_micros(100);
 const SCRUB_PAUSE: Duration = Duration::from_secs(10);
@@ -539,30 +539,6 @@ impl BlobStore {
     /// Rereads old files to detect bit rot, and removes partial files of interrupted writes. It never
     /// returns.
     pub async fn scrub(&self) {
-        join(self.reread(), self.sweep()).await;
-    }
-
-    /// Removes the partial files that are in two listings, and have no writer.
-    async fn sweep(&self) {
-        let mut seen_before = BTreeSet::new();
-        loop {
-            sleep(SWEEP_PAUSE + SWEEP_PAUSE_PER_FILE.mul_f64(self.file_count() as f64)).await;
-            let surveyed = self.survey(|entries| {
-                BTreeSet::from_iter(
-                    entries.into_iter().map(|it| it.name).filter(|it| it.ends_with(PARTIAL_SUFFIX)),
-                )
-            });
-            let seen = surveyed.await.unwrap_or_default();
-            for name in seen.intersection(&seen_before) {
-                if !self.is_being_written(name) {
-                    let _ = with_timeout(0, self.0.disk.remove(name)).await;
-                }
-            }
-            seen_before = seen;
-        }
-    }
-
-    async fn reread(&self) {
         let (mut seen_before, mut unnoted_bytes) = (BTreeSet::new(), 0);
         let mut noted_damage = String::new();
         loop {
@@ -571,9 +547,10 @@ impl BlobStore {
             let is_first_listing = seen_before.is_empty();
             let surveyed = self.survey(move |entries| {
                 let seen = BTreeSet::from_iter(entries.into_iter().map(|entry| entry.name));
-                (Vec::from_iter(seen.intersection(&seen_before).cloned()), seen)
+                let old = seen.intersection(&seen_before).cloned();
+                (old.partition::<Vec<_>, _>(|name| name.ends_with(PARTIAL_SUFFIX)), seen)
             });
-            let (mut old, seen) = surveyed.await.unwrap_or_default();
+            let ((partial_names, mut old), seen) = surveyed.await.unwrap_or_default();
             if is_first_listing && seen.contains(DAMAGE_NOTE) {
                 noted_damage = self.check_noted_damage().await;
             }
@@ -583,8 +560,9 @@ impl BlobStore {
                 let done = old.partition_point(|name| name.as_bytes() <= &cursor[..]);
                 old.rotate_left(done);
             }
-            for name in old {
-                if let Some(id) = FileId::parse(&name) {
+            self.remove_abandoned(partial_names.iter()).await;
+            let reread = async {
+                for (id, name) in old.into_iter().filter_map(|name| Some((FileId::parse(&name)?, name))) {
                     let _ = self.check(&id).await;
                     unnoted_bytes += id.bytes.clamp(PAGE_BYTES, SCRUB_BYTES_PER_CURSOR);
                     if unnoted_bytes >= SCRUB_BYTES_PER_CURSOR {
@@ -595,10 +573,40 @@ impl BlobStore {
                     }
                     sleep(Duration::from_secs_f64(id.bytes.min(1 << 32) as f64 / SCRUB_BYTES_PER_S)).await;
                 }
+            };
+            tokio::select! {
+                biased;
+                () = reread => {}
+                () = self.sweep() => {}
             }
             seen_before = seen;
             self.note_damage(&mut noted_damage).await;
             sleep(SCRUB_PAUSE).await;
+        }
+    }
+
+    /// A pass can take days, so this removes partial files meanwhile. It never returns.
+    async fn sweep(&self) {
+        let mut seen_before = BTreeSet::new();
+        loop {
+            sleep(SWEEP_PAUSE + SWEEP_PAUSE_PER_FILE.mul_f64(self.file_count() as f64)).await;
+            let surveyed = self.survey(|entries| {
+                BTreeSet::from_iter(
+                    entries.into_iter().map(|it| it.name).filter(|it| it.ends_with(PARTIAL_SUFFIX)),
+                )
+            });
+            let seen = surveyed.await.unwrap_or_default();
+            self.remove_abandoned(seen.intersection(&seen_before)).await;
+            seen_before = seen;
+        }
+    }
+
+    /// Removes those of the partial files that have no writer. Each has been in two listings.
+    async fn remove_abandoned(&self, partial_names: impl Iterator<Item = &String>) {
+        for name in partial_names {
+            if !self.is_being_written(name) {
+                let _ = with_timeout(0, self.0.disk.remove(name)).await;
+            }
         }
     }
 

@@ -1,15 +1,17 @@
 //! The client that reads and writes files on any host, including the local one.
 //!
-//! Invariant: it returns only bytes that match the hash that the caller asked for.
+//! Invariants:
+//! - It returns only bytes that match the hash that the caller asked for.
+//! - One silent connection says nothing about a peer that answers on another. Its request is repeated on a new one.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use blake3::Hash;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use trimtab_net::awake::{Stopwatch, timeout};
 use trimtab_net::collectives::Communicator;
 use trimtab_net::{Activity, Endpoint, Purpose, Receiver, Sender};
@@ -20,13 +22,22 @@ use super::{
     compression::decompress,
     hedging::Hedging,
     large,
-    messages::{Envelope, FILE_BYTES_MAX, Peer, Reply, Request},
+    messages::{Envelope, FILE_BYTES_MAX, Peer, Reply, Request, TURNS_PROTOCOL},
     precedence::{Claim, Load, Reader},
+    rooms::{Rooms, TURN_BYTES_MIN},
 };
 use crate::{HostId, JobId};
 
 /// A peer that sends nothing for this long is unreachable. A busy peer sends a keepalive every second.
 const PEER_TIMEOUT: Duration = Duration::from_secs(6);
+/// While a request's connection carries nothing for this long, another asks for echoes. A busy peer is never so quiet.
+const ECHO_AFTER: Duration = Duration::from_millis(1500);
+/// A peer lives if an echo has come within this time.
+const HEARD_WITHIN: Duration = Duration::from_secs(5);
+/// An echo fills a packet, since some faulty links lose only full ones.
+static ECHO: [u8; 1500] = [0; _];
+/// A request that stalls so many times in a row is not just unlucky.
+const REPEATS_MAX: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The limit on a message covers the request as well as its file.
 const REQUEST_BYTES_MAX: usize = 4 << 10;
@@ -61,6 +72,22 @@ struct Link {
     used_at: Instant,
 }
 
+/// What is known of one attempt at a request.
+struct Progress<'a> {
+    /// The greatest [`Reply::Progress`].
+    count: &'a AtomicU64,
+    /// That of its connection.
+    moved_bytes: Mutex<Arc<AtomicU64>>,
+    /// When its peer last answered on another connection.
+    echoed_at: Mutex<Option<Instant>>,
+}
+
+impl<'a> Progress<'a> {
+    fn new(count: &'a AtomicU64) -> Self {
+        Self { count, moved_bytes: Mutex::default(), echoed_at: None.into() }
+    }
+}
+
 #[derive(Default)]
 struct IdleLinks {
     by_peer: BTreeMap<Peer, Vec<Link>>,
@@ -84,12 +111,13 @@ pub struct FileClient {
     /// If it reads one last copy, the length that this has on the link, once that is known.
     compressed_bytes: Option<Arc<AtomicU64>>,
     pub(super) arrivals: Arrivals,
+    pub(super) rooms: Arc<Rooms>,
 }
 
 impl FileClient {
     /// Creates a client. Requests for the local host go directly to `own`, without the network.
     pub fn new(endpoint: Endpoint, own: Option<BlobStore>) -> Self {
-        let (idle, hedging, activity, arrivals, load, claim) = Default::default();
+        let (idle, hedging, activity, arrivals, load, claim, rooms) = Default::default();
         Self {
             endpoint,
             own,
@@ -103,7 +131,13 @@ impl FileClient {
             arrivals,
             load,
             claim,
+            rooms,
         }
+    }
+
+    /// The same client, for the service of a host whose job may use so much memory.
+    pub fn beside_a_job_of(self, memory_bytes: u64) -> Self {
+        Self { rooms: Rooms::beside(memory_bytes).into(), ..self }
     }
 
     /// Whether any byte of an answer has reached this client or its clones since the last call.
@@ -150,6 +184,7 @@ impl FileClient {
     /// From now on, the service that has this client delays no copy for such a generation.
     pub fn hold_nothing_back(&self) {
         self.claim.refuse_all();
+        self.rooms.admit_all_reads();
     }
 
     /// Stores a file durably on `peer`.
@@ -387,16 +422,62 @@ impl FileClient {
         progress: &AtomicU64,
     ) -> Result<(Reply, Bytes), FileError> {
         let (message, retried_for) = ((peer.id.clone(), self.limit, request), self.patience - PEER_TIMEOUT);
-        let mut outcome = self.attempt(peer, &message, &payload, progress).await;
+        let mut outcome = self.repeat_if_stalled(peer, &message, &payload, progress).await;
         let mut retrying = Stopwatch::for_limit(retried_for);
         while let Err(error @ FileError::Unreachable(..)) = &outcome
             && retrying.elapsed() < retried_for
         {
             tracing::info!("asking again, since {error}");
-            retrying.time(tokio::time::sleep(RETRY_PAUSE)).await;
-            outcome = retrying.time(self.attempt(peer, &message, &payload, progress)).await;
+            retrying.time(sleep(RETRY_PAUSE)).await;
+            outcome = retrying.time(self.repeat_if_stalled(peer, &message, &payload, progress)).await;
         }
         outcome
+    }
+
+    async fn repeat_if_stalled(
+        &self,
+        peer: &Peer,
+        message: &Envelope,
+        payload: &Bytes,
+        count: &AtomicU64,
+    ) -> Result<(Reply, Bytes), FileError> {
+        let mut repeats = 0;
+        loop {
+            let (began_at, progress) = (Instant::now(), &Progress::new(count));
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.attempt(peer, message, payload, progress) => outcome,
+                never = async { Box::pin(self.listen_for_echoes(peer, progress)).await } => match never {},
+            };
+            let lives = progress.echoed_at.lock().is_some_and(|at| at.elapsed() < HEARD_WITHIN);
+            let may_repeat = lives && began_at.elapsed() >= PEER_TIMEOUT && repeats < REPEATS_MAX;
+            match outcome {
+                Err(FileError::Unreachable(_, why)) if may_repeat => {
+                    tracing::info!("repeating a request to host {}, which lives: {why}", peer.id);
+                    repeats += 1;
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn listen_for_echoes(&self, peer: &Peer, of_request: &Progress<'_>) -> Infallible {
+        let moved_bytes = || of_request.moved_bytes.lock().load(Relaxed);
+        loop {
+            let before = moved_bytes();
+            sleep(ECHO_AFTER).await;
+            if moved_bytes() != before {
+                continue;
+            }
+            // An echo is no progress of anything that this client's owner waits for.
+            let (client, count) = (Self { activity: Arc::default(), ..self.clone() }, AtomicU64::default());
+            let (message, payload) = ((peer.id.clone(), None, Request::Echo), Bytes::from_static(&ECHO));
+            if let Ok(Ok(_)) =
+                timeout(HEARD_WITHIN, client.attempt(peer, &message, &payload, &Progress::new(&count))).await
+            {
+                *of_request.echoed_at.lock() = Some(Instant::now());
+            }
+        }
     }
 
     async fn attempt(
@@ -404,7 +485,7 @@ impl FileClient {
         peer: &Peer,
         message: &Envelope,
         payload: &Bytes,
-        progress: &AtomicU64,
+        progress: &Progress<'_>,
     ) -> Result<(Reply, Bytes), FileError> {
         let unreachable = |why: String| FileError::Unreachable(peer.id.clone(), why);
         loop {
@@ -414,12 +495,17 @@ impl FileClient {
                 Some(link) => link,
                 None => self.dial(peer).await.map_err(unreachable)?,
             };
+            if matches!(message.2, Request::Echo) && link.sender.protocol() < TURNS_PROTOCOL {
+                self.keep_idle(peer, link);
+                return Err(unreachable("its release sends no echoes".into()));
+            }
             link.sender.set_timeout(Some(self.patience));
             link.receiver.set_timeout(Some(self.patience));
             link.receiver.report_to(self.activity.clone());
             let asked_at = Instant::now();
+            *progress.moved_bytes.lock() = link.sender.moved_bytes();
             let pause = || self.gives_way_to.as_ref()?.has_backlog().then_some(GIVE_WAY_FOR);
-            match round_trip(&mut link, message, payload.clone(), &pause, progress).await {
+            match in_turn(&mut link, message, payload.clone(), &pause, progress).await {
                 Ok((Reply::WrongHost, _)) => return Err(unreachable("another host has its address".into())),
                 Ok((reply, bytes)) => {
                     self.keep_idle(peer, link);
@@ -472,19 +558,43 @@ fn refused_by(peer: &Peer) -> impl Fn(BlobStoreError) -> FileError {
     |error| FileError::Refused(peer.id.clone(), error)
 }
 
+/// Makes a request once the peer has the memory for it.
+async fn in_turn(
+    link: &mut Link,
+    message @ (host, _, request): &Envelope,
+    payload: Bytes,
+    pause: &(dyn Fn() -> Option<Duration> + Sync),
+    progress: &Progress<'_>,
+) -> Result<(Reply, Bytes), String> {
+    let gives_turns = link.sender.protocol() >= TURNS_PROTOCOL;
+    if let Some((used_for, bytes)) =
+        request.turn().filter(|&(_, bytes)| gives_turns && bytes >= TURN_BYTES_MIN)
+    {
+        let question = (host.clone(), None, Request::Turn(used_for, bytes));
+        loop {
+            match round_trip(link, &question, Bytes::new(), pause, progress).await? {
+                (Reply::Queued, _) => {}
+                (Reply::Done, _) => break,
+                refusal => return Ok(refusal),
+            }
+        }
+    }
+    round_trip(link, message, payload, pause, progress).await
+}
+
 async fn round_trip(
     link: &mut Link,
     message: &Envelope,
     payload: Bytes,
     pause: &(dyn Fn() -> Option<Duration> + Sync),
-    progress: &AtomicU64,
+    progress: &Progress<'_>,
 ) -> Result<(Reply, Bytes), String> {
     link.sender.send_paced(message, payload, pause).await.map_err(|error| error.to_string())?;
     // The peer bounds its own waits for the disk, so its keepalives cannot go on for ever.
     loop {
         match link.receiver.receive(FILE_BYTES_MAX).await.map_err(|error| error.to_string())? {
             (Reply::Working, _) => {}
-            (Reply::Progress(count), _) => _ = progress.fetch_max(count, Relaxed),
+            (Reply::Progress(count), _) => _ = progress.count.fetch_max(count, Relaxed),
             answer => return Ok(answer),
         }
     }

@@ -8,11 +8,15 @@ use trimtab_net::Since;
 use super::arrivals::Route;
 use super::changes::Changes;
 use super::precedence::Reader;
+use super::rooms::Use;
 use super::{BlobStoreError, DiskLimit, DiskListing, FileId, Source};
 use crate::{HostId, JobId};
 
 /// The size limit of a file. Shards are much smaller, unless a single chunk is this large.
 pub(super) const FILE_BYTES_MAX: usize = 5 << 30;
+
+/// The first protocol with [`Request::Turn`] and [`Request::Echo`].
+pub(super) const TURNS_PROTOCOL: u32 = 17;
 
 /// A host, and where to reach it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,6 +54,24 @@ pub(super) enum Request {
     ListChanges(Option<u64>, bool),
     /// Name the copies that are under way. Protocol 15 added this.
     Arrivals,
+    /// Set aside so many bytes of memory for the next request of this connection. Ask again after [`Reply::Queued`].
+    Turn(Use, u64),
+    /// Send the payload back.
+    Echo,
+}
+
+impl Request {
+    /// The turn that its caller must ask for first. A last copy needs none, since the leader paces those.
+    pub fn turn(&self) -> Option<(Use, u64)> {
+        let length = |range: &Range<u64>| range.end.saturating_sub(range.start);
+        match self {
+            Self::Put(id) => Some((Use::Put, id.bytes)),
+            Self::Read(_, range, Reader::Load | Reader::LateLoad) => Some((Use::Load, length(range))),
+            Self::Read(_, range, Reader::Other) => Some((Use::Read, length(range))),
+            Self::ReadReplayed(source) => Some((Use::Replay, length(&source.snapshot.range))),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,4 +90,6 @@ pub(super) enum Reply {
     Arriving(Vec<Route>),
     /// Like `Done`, with a compressed payload. Only a [`Reader::LastCopy`] gets this.
     Compressed,
+    /// It is not the caller's turn yet.
+    Queued,
 }

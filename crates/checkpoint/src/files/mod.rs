@@ -18,6 +18,7 @@ mod identity;
 mod large;
 mod messages;
 mod precedence;
+mod rooms;
 mod service;
 mod source;
 mod synced;

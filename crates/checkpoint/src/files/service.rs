@@ -6,16 +6,19 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use tokio::time::timeout;
 use trimtab_net::Connection;
 
 use super::compression::compress;
 use super::messages::{Envelope, FILE_BYTES_MAX, Reply, Request};
 use super::precedence::Reader;
+use super::rooms::{Place, TURN_SILENCE_MAX, Use};
 use super::{BlobStore, BlobStoreError, DiskLimit, File, FileClient, Replay};
 
 const WORKING_NOTICE: Duration = Duration::from_secs(1);
 /// A hand-over judges its pace by these.
 const COPYING_NOTICE: Duration = Duration::from_millis(200);
+const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 /// A connection that nobody has used for this long is closed.
 const IDLE: Duration = Duration::from_secs(300);
 
@@ -28,7 +31,20 @@ pub async fn serve(
 ) {
     let (mut sender, mut receiver) = connection.split();
     receiver.set_timeout(Some(IDLE));
+    let mut place: Option<Place> = None;
     while let Ok(((host, limit, request), payload)) = receiver.receive::<Envelope>(FILE_BYTES_MAX).await {
+        let asks_for_a_turn = matches!(request, Request::Turn(..)) && host == *blob_store.host();
+        receiver.set_timeout(Some(if asks_for_a_turn { TURN_SILENCE_MAX } else { IDLE }));
+        sender.set_timeout(Some(if place.is_some() { TURN_SILENCE_MAX } else { SEND_TIMEOUT }));
+        if let (Request::Turn(used_for, bytes), true) = (&request, asks_for_a_turn) {
+            let place = place.get_or_insert_with(|| client.rooms.place(*used_for, *bytes));
+            let reply = timeout(WORKING_NOTICE, place).await.map_or(Reply::Queued, |()| Reply::Done);
+            match sender.send(&reply, Bytes::new()).await {
+                Ok(()) => continue,
+                Err(_) => return,
+            }
+        }
+        let _turn = place.take();
         let arrival = match &request {
             Request::Copy(id, holders, is_last_copy) => {
                 Some(client.arrivals.join((id.clone(), holders.clone()), *is_last_copy, &client))
@@ -52,7 +68,7 @@ pub async fn serve(
         };
         let mut work = std::pin::pin!(work);
         loop {
-            let finished = tokio::time::timeout(notices_apart, &mut work).await;
+            let finished = timeout(notices_apart, &mut work).await;
             let is_last = finished.is_ok();
             let progress = || match &arrival {
                 Some(arrival) => arrival.received_bytes(),
@@ -133,6 +149,7 @@ async fn answer(
         Request::Check(id) => blob_store.check(&id).await?,
         Request::Remove(ids, fencing_token) => blob_store.remove_all(&ids, fencing_token).await?,
         Request::Replay(sources, name) => {
+            let _turn = client.rooms.turn(Use::Replay, name.as_ref().map_or(0, |it| it.bytes)).await;
             let content = replay.replay(payload, sources).await?;
             if let Some(name) = name {
                 blob_store
@@ -147,10 +164,12 @@ async fn answer(
             return Ok((Reply::Done, replay.replay(payload, vec![source]).await?));
         }
         Request::Copy(id, holders, is_last_copy) => {
+            let _turn = client.rooms.turn(Use::Copy, if is_last_copy { 0 } else { id.bytes }).await;
             let arrival = client.arrivals.join((id, holders), is_last_copy, client);
             blob_store.put(arrival.file().await.ok_or(BlobStoreError::Absent)?, limit).await?;
         }
         Request::Arrivals => return Ok((Reply::Arriving(client.arrivals.routes()), Bytes::new())),
+        Request::Turn(..) | Request::Echo => return Ok((Reply::Done, payload)),
     }
     Ok((Reply::Done, Bytes::new()))
 }
