@@ -121,3 +121,6 @@
 | [Moving copies](a-reader-missed-a-moving-copy.md) | `verify` and forks missed the copies that moved while they ran. |
 | [Staggered notices](a-notice-a-moment-after-a-partners.md) | A notice that came a moment after a partner's lost a job that was being drained. |
 | [Leftover step](a-refusal-named-a-leftover-step.md) | A refused `resume` named a leftover step, and not the kept one. |
+| [CP5](cp5-a-put-scanned-the-disk.md) | With `--disk-mib`, storing a file looked at all the others, and a notice lost kept steps. |
+| [CP8](cp8-partial-files-filled-the-disk.md) | The partial files of interrupted saves filled the disk. |
+| [LM3, LM6, G33](lm3-g33-a-receiver-took-in-everything.md) | A stable host's memory grew with its senders, and one silent connection ended a save. |
