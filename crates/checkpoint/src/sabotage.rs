@@ -71,6 +71,12 @@ pub enum Bug {
     ConfirmsOnLeavingHosts,
     /// A hand-over counts the copies on drained hosts.
     HandsOverToDrainedHosts,
+    /// A hand-over takes the hosts that are connected for all that there are.
+    CountsOnlyConnectedReceivers,
+    /// A spot host is let go although nobody has reread the copy that it leaves alone.
+    TrustsASpotHostsPartner,
+    /// A hand-over takes all history for part of the newest step.
+    HandsHistoryOverFirst,
 }
 
 #[cfg(feature = "sabotage")]

@@ -8,6 +8,8 @@ use tokio::time::Instant;
 const UNJUDGED_MIN: Duration = Duration::from_secs(1);
 /// Or one part in so many of the time, if that is more.
 const UNJUDGED_DIVISOR: u32 = 16;
+/// Work that gives no word of its progress is taken to be on time for one part in so many.
+const TRUSTED_DIVISOR: u32 = 6;
 
 /// The time that one host has for some work.
 pub struct Pace {
@@ -18,6 +20,11 @@ pub struct Pace {
 }
 
 impl Pace {
+    /// Whether work that has begun, and gives no word of its progress, still counts as done.
+    pub fn trusts_silence(&self, now: Instant) -> bool {
+        now - self.began_at < (self.due_at - self.began_at) / TRUSTED_DIVISOR
+    }
+
     /// How many bytes it will have done when it is due. Until it can be judged, that is all.
     pub fn reach_bytes(&self, done_bytes: u64, now: Instant) -> u64 {
         let (used, allowed) = (now - self.began_at, self.due_at - self.began_at);

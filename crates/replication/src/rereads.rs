@@ -40,6 +40,11 @@ impl Rereads {
         &self.confirmed
     }
 
+    /// Whether the last attempt to reread this one has failed.
+    pub fn has_failed(&self, copy: &HeldFile) -> bool {
+        self.failed.contains(copy)
+    }
+
     /// Takes in the lone copies that an inventory shows, and returns the late ones. Each of the `unconfirmed` comes with its leaver's
     /// deadline, and the most urgent is first.
     pub fn expect(
@@ -48,19 +53,19 @@ impl Rereads {
         unconfirmed: Vec<(HeldFile, Instant)>,
         now: Instant,
     ) -> BTreeSet<FileId> {
-        let (mut by_holder, mut failed) =
-            (BTreeMap::<HostId, (Vec<FileId>, Instant)>::new(), BTreeSet::new());
+        let files = BTreeSet::from_iter(unconfirmed.iter().map(|((_, file), _)| file));
+        self.failed.retain(|(_, file)| files.contains(file));
+        let mut by_holder = BTreeMap::<HostId, (Vec<FileId>, Instant)>::new();
         for (copy, ends_at) in unconfirmed {
             if self.confirmed.contains(&copy) {
                 confirmed.insert(copy);
                 continue;
             }
-            failed.extend(self.failed.take(&copy));
             let (files, earliest) = by_holder.entry(copy.0).or_insert((Vec::new(), ends_at));
             files.push(copy.1);
             *earliest = ends_at.min(*earliest);
         }
-        (self.confirmed, self.failed) = (confirmed, failed);
+        self.confirmed = confirmed;
         self.holders.retain(|host, _| by_holder.contains_key(host));
         let mut late = BTreeSet::new();
         for (host, (files, ends_at)) in by_holder {

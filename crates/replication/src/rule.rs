@@ -2,13 +2,15 @@
 //!
 //! Invariants:
 //! - A further holder never makes a file less safe.
-//! - No host is released while it may have a last good copy, whatever its deadline.
+//! - No host is released while it may have a last good copy that a connected host could take, whatever its deadline. If only an
+//!   absent host could, it is not released before its deadline.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::{Site, stable_copies_owed};
 
 /// A host that waits only for further copies is let go this long before its deadline. That covers one more inventory and its exit.
@@ -32,7 +34,7 @@ pub enum Risk {
     Lost,
     /// Its last stable holder is leaving.
     LeftOnSpotHosts,
-    /// Its only other copy may have damage that nobody has found.
+    /// Their copies may have damage that nobody has found.
     Unconfirmed,
     /// They are too few for its rule.
     Short,
@@ -71,8 +73,7 @@ impl Rule {
         })
     }
 
-    /// What would become of a file if only its `staying` holders were left. If a spot host leaves, repair makes a fresh copy. If a
-    /// stable one does, it may only be restarting, so it asks whether a copy that stays alone `is_confirmed`.
+    /// What would become of a file if only its `staying` holders were left. It asks whether one of their copies `is_confirmed`.
     pub fn risk(
         self,
         staying: &[Site<'_>],
@@ -83,7 +84,7 @@ impl Rule {
             Some(Risk::Lost)
         } else if has_stable_leaver && self.stable_copies > 0 && staying.iter().all(|site| site.is_spot) {
             Some(Risk::LeftOnSpotHosts)
-        } else if has_stable_leaver && staying.len() == 1 && !is_confirmed() {
+        } else if (has_stable_leaver || !planted(Bug::TrustsASpotHostsPartner)) && !is_confirmed() {
             Some(Risk::Unconfirmed)
         } else {
             (!self.is_met_by(staying.iter().copied())).then_some(Risk::Short)
@@ -100,20 +101,29 @@ impl Risk {
 
 /// The worst risk that each host's release would bring, by one inventory.
 #[derive(Default)]
-pub struct Releases(BTreeMap<HostId, Risk>);
+pub struct Releases {
+    risks: BTreeMap<HostId, Risk>,
+    held: BTreeSet<HostId>,
+}
 
 impl Releases {
     /// Takes in a file that these `holders` have.
     pub fn note(&mut self, holders: impl IntoIterator<Item = HostId>, risk: Risk) {
         for host in holders {
-            self.0.entry(host).and_modify(|worst| *worst = risk.min(*worst)).or_insert(risk);
+            self.risks.entry(host).and_modify(|worst| *worst = risk.min(*worst)).or_insert(risk);
         }
+    }
+
+    /// Takes in that these `holders` have a file which only a host that is away could make safe.
+    pub fn hold_until_their_deadlines(&mut self, holders: impl IntoIterator<Item = HostId>) {
+        self.held.extend(holders);
     }
 
     /// Whether `host` may go. A notice has a `deadline`, and a drain has none.
     pub fn may_release(&self, host: &HostId, deadline: Option<Instant>, now: Instant) -> bool {
         let is_out_of_time = deadline.is_some_and(|at| now + TIME_TO_EXIT >= at);
-        self.0.get(host).is_none_or(|&risk| is_out_of_time && risk > Risk::Unconfirmed)
+        self.risks.get(host).is_none_or(|&risk| is_out_of_time && risk > Risk::Unconfirmed)
+            && (!self.held.contains(host) || deadline.is_some_and(|at| now >= at))
     }
 }
 
@@ -154,13 +164,13 @@ mod tests {
         }
 
         #[test]
-        fn no_deadline_releases_a_stable_host_that_may_have_the_last_good_copy(
-            staying in sites(), copies in 1..5_usize, is_confirmed: bool, has_deadline: bool,
+        fn no_deadline_releases_a_host_that_may_have_the_last_good_copy(
+            staying in sites(), copies in 1..5_usize, is_confirmed: bool, has_deadline: bool, is_stable: bool,
         ) {
             let (host, now, rule) = ("h".parse::<HostId>().unwrap(), Instant::now(), Rule::in_full(copies));
             let mut releases = Releases::default();
-            rule.risk(&staying, true, || is_confirmed).into_iter().for_each(|risk| releases.note([host.clone()], risk));
-            let is_safe = staying.iter().any(|site| !site.is_spot) && (is_confirmed || staying.len() > 1);
+            rule.risk(&staying, is_stable, || is_confirmed).into_iter().for_each(|risk| releases.note([host.clone()], risk));
+            let is_safe = staying.iter().any(|site| !site.is_spot || !is_stable) && is_confirmed;
             let may_go = is_safe && (has_deadline || rule.is_met_by(staying));
             prop_assert_eq!(releases.may_release(&host, has_deadline.then_some(now), now), may_go);
         }

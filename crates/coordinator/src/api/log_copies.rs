@@ -20,7 +20,7 @@ use trimtab_net::awake::timeout;
 
 use crate::api::leader::Leader;
 use crate::state::register::register_id;
-use crate::tasks::repair::log_copies::{Listing, copies_needed, key, put};
+use crate::tasks::repair::log_copies::{Listing, are_enough, key, put};
 
 const READ_TIMEOUT: Duration = Duration::from_millis(700);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -66,14 +66,20 @@ impl Leader {
     /// If too few take it, only those lose the older versions, and the job is among [`Leader::take_logs_to_copy`] after the next pass.
     pub async fn write_log_copy(&self, id: &JobId, log: Bytes, merged: &[File]) {
         let (term, hosts, key) = (&self.term, self.term.present_hosts(), key(id));
-        let (file, needed) = (File::new(register_id(), key.0, key.1, Kind::Log, log), copies_needed(&hosts));
-        let is_lasting = |peer: &&Peer| hosts.host(&peer.id).is_some_and(|host| host.stays());
+        let file = File::new(register_id(), key.0, key.1, Kind::Log, log);
+        let suffice = |holders: &[Peer], counts_leavers: bool| {
+            let holders = holders.iter().filter_map(|peer| hosts.index_of(&peer.id));
+            are_enough(
+                &hosts,
+                &Vec::from_iter(holders.filter(|&it| counts_leavers || hosts.hosts[it].stays())),
+            )
+        };
         let known = term.log_copies.lock().known.get(&key).and_then(|files| files.get(file.id())).cloned();
         let mut only_holders = None;
-        if known.is_none_or(|(holders, _)| holders.iter().filter(is_lasting).count() < needed) {
+        if known.is_none_or(|(holders, _)| !suffice(&holders, false)) {
             let holders = timeout(WRITE_TIMEOUT, put(&hosts, &file)).await.unwrap_or_default();
             let copies = &mut *term.log_copies.lock();
-            if holders.len() < needed {
+            if !suffice(&holders, true) {
                 copies.unwritten.insert(id.clone());
                 if holders.is_empty() {
                     return;

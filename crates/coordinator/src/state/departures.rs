@@ -35,8 +35,9 @@ pub(crate) struct Notice {
     pub works_until: Instant,
     shares_links_until: Instant,
     last_copies_due_at: Instant,
+    pub(super) began_at: Instant,
     ends_at: Instant,
-    is_let_go: bool,
+    pub(super) is_let_go: bool,
 }
 
 impl Notice {
@@ -46,6 +47,7 @@ impl Notice {
             works_until: ends_at - if is_spot { kept.min(SPOT_HANDOVER_MAX) } else { kept },
             last_copies_due_at: ends_at - kept,
             shares_links_until: Instant::now() + length / SHARED_LINKS_DIVISOR,
+            began_at: Instant::now(),
             ends_at,
             is_let_go: false,
         }
@@ -72,6 +74,12 @@ pub(crate) struct Leaver {
 impl State {
     pub fn notice(&self, host: &HostId) -> Option<Notice> {
         self.session(host)?.notice
+    }
+
+    /// When a connected host was last heard, and how far apart its heartbeats are.
+    pub fn last_heartbeat(&self, host: &HostId) -> Option<(Instant, Duration)> {
+        let beats_apart = self.session(host)?.info.heartbeat_timeout / protocol::BEATS_PER_TIMEOUT;
+        Some((self.hosts[host].heard_at?, beats_apart))
     }
 
     /// Whether a job computes on the host, writes to it, is about to do so, or is about to count its copies.
@@ -151,8 +159,17 @@ impl State {
             session: self.session(id)?.number,
             last_copies_due_at: last_copies_due_at.min(works_until),
             ends_at,
-            is_free: !self.has_duty(id),
+            is_free: self.has_taken_over && !self.has_duty(id),
         })
+    }
+
+    /// A notice cannot wait until a new leader has taken over. That may adopt a step, whose copies would take the leavers' links, so
+    /// every job is taken to be endangered until its files have been counted.
+    pub(super) fn hand_over_before_taking_over(&mut self) {
+        if !self.has_taken_over {
+            self.jobs.values_mut().for_each(|entry| entry.live.is_endangered = true);
+            self.start_handover();
+        }
     }
 
     /// One task serves all hosts that have a notice.

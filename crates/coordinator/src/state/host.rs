@@ -29,6 +29,8 @@ pub(crate) struct HostEntry {
     pub last_rank: Option<LastRank>,
     /// When it became part of the pool, or its drain was ended, if that was in this term.
     pub added_at: Option<Instant>,
+    /// When its latest session began.
+    pub joined_at: Option<Instant>,
     /// When it was last heard.
     pub heard_at: Option<Instant>,
     /// Whether the revisions on its disk have been compared with the head since its present session began.
@@ -39,6 +41,8 @@ pub(crate) struct HostEntry {
     pub leader_woke_at: Option<Instant>,
     /// How it had introduced itself in that session.
     pub lost_info: Option<HostInfo>,
+    /// Whether that session had a notice.
+    pub had_notice: bool,
     pub tenancy: Tenancy,
     /// Until when the copies that it has sent explain a link that looks slow.
     pub sends_repairs_until: Option<Instant>,
@@ -158,7 +162,7 @@ impl State {
         host.is_examined = is_new;
         host.added_at = host.added_at.or(is_new.then(Instant::now));
         host.backoff.arrived(*host.heard_at.insert(Instant::now()));
-        host.is_listed = false;
+        (host.is_listed, host.joined_at) = (false, host.heard_at);
         host.draining |= is_new && self.register.drain_order(&peer.id).is_some_and(|order| order.draining);
         // Whoever is shown a new host may count on its vote.
         self.register.news += u64::from(is_new && !is_spot && self.register.has_quorum());
@@ -182,6 +186,7 @@ impl State {
                 host.session
                     .iter_mut()
                     .for_each(|session| session.notice = Some(Notice::of(within, session.info.is_spot)));
+                self.hand_over_before_taking_over();
                 self.order([Order::Announce, Order::Repair]);
             }
             FromHost::AwaitsRepair => {
@@ -215,7 +220,7 @@ impl State {
         self.note_departure(id, number, heard_at);
         if let Some(host) = self.hosts.get_mut(id) {
             if let Some(session) = host.session.take_if(|session| session.number == number) {
-                host.lost_info = Some(session.info.clone());
+                (host.lost_info, host.had_notice) = (Some(session.info.clone()), session.notice.is_some());
             }
             host.lost_at = Some(heard_at);
         }

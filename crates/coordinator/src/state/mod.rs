@@ -18,6 +18,7 @@ pub(crate) mod lacked;
 mod namesakes;
 mod order;
 mod readiness;
+pub(crate) mod receivers;
 pub(crate) mod recent_departures;
 pub(crate) mod register;
 pub(crate) mod shortages;

@@ -4,14 +4,15 @@
 //! - The only limits are each host's, so all holders send at once, and one that is stuck holds up no other's files.
 //! - A host sends its files in the order of their [`Rank`]. Half of its slots are kept for missing copies that have not failed yet.
 //!   While it sends such a copy of a newest step, it begins nothing else but last copies, since that would share the link.
-//! - While a last copy is under way, none of its holders begins anything less urgent.
+//! - While a last copy is under way, none of its holders begins anything less urgent, and its target takes other copies one at a time.
+//! - When a last copy first fails, the less urgent ones wait for the next inventory, which puts it before them again.
 //! - A pass's repair that has failed waits for its job's backoff, and then comes behind those that have failed less often. The job's
 //!   other files do not wait.
 //! - No file is repaired twice for one lack, however old the inventory is that shows it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -39,8 +40,12 @@ const OUTCOMES_KEPT_FOR: Duration = Duration::from_secs(120);
 pub enum Urgency {
     /// The job cannot go on without it.
     NewestStep,
+    /// In a hand-over, the records and drops that the next step continues, and all history that is smaller than the kept steps.
+    OpenHistory,
     /// A step that is kept for good. Only a hand-over tells those from other earlier ones.
     KeptStep,
+    /// The rest of the history, and the jobs' logs, in a hand-over. Nothing could compute them again.
+    KeptHistory,
     /// Its step waits for it to become saved.
     UnsavedStep,
     /// A step before the newest.
@@ -91,7 +96,7 @@ impl Rank {
     }
 
     pub(crate) fn goes_before(&self, other: &Self) -> bool {
-        *self < Self { bytes_ahead: 0, ..*other }
+        (self.class, self.urgency) < (other.class, other.urgency)
     }
 }
 
@@ -111,6 +116,10 @@ pub struct Repair<Work> {
     pub leavers: Vec<HostId>,
     /// Whether it counts toward their pace.
     pub is_paced: bool,
+    /// Whether its target is of a release that does not say how much has arrived.
+    pub lacks_reports: bool,
+    /// Whether its target is getting it already, for a pass or an earlier leader.
+    pub is_joined: bool,
     /// Whoever makes a last copy raises this as it arrives.
     pub arrived_bytes: Arc<AtomicU64>,
     /// When the inventory was begun that shows the lack.
@@ -159,6 +168,8 @@ pub struct RepairQueue<Work> {
     destinations: BTreeMap<Origin, BTreeMap<FileId, Destination>>,
     sends: BTreeMap<Option<HostId>, BTreeSet<Turn>>,
     incoming_bytes: BTreeMap<HostId, u64>,
+    /// How many copies each host is getting: the others, and the last ones.
+    incoming_counts: BTreeMap<HostId, [usize; 2]>,
     rescues: Rescues,
 }
 
@@ -179,13 +190,22 @@ impl Turn {
 impl<Work> Repair<Work> {
     /// One that no leaver waits for.
     pub fn new(files: Vec<FileId>, origin: Origin, rank: Rank, seen_at: Instant, work: Work) -> Self {
-        let (source, targets, leavers, is_paced, arrived_bytes) = Default::default();
-        Self { files, origin, rank, source, targets, leavers, is_paced, arrived_bytes, seen_at, work }
-    }
-
-    /// For a pool in which some host is of a release that does not say how much has arrived. A copy then counts from its beginning.
-    pub fn expect_no_reports(&self) {
-        self.arrived_bytes.store(self.files[0].bytes, Relaxed);
+        let (source, targets, leavers, is_paced, lacks_reports, is_joined, arrived_bytes) =
+            Default::default();
+        Self {
+            files,
+            origin,
+            rank,
+            source,
+            targets,
+            leavers,
+            is_paced,
+            lacks_reports,
+            is_joined,
+            arrived_bytes,
+            seen_at,
+            work,
+        }
     }
 
     fn incoming_bytes(&self) -> u64 {
@@ -202,8 +222,9 @@ impl JobQueue {
 
 impl<Work> Default for RepairQueue<Work> {
     fn default() -> Self {
-        let (waiting, serial, jobs, destinations, sends, incoming_bytes, rescues) = Default::default();
-        Self { waiting, serial, jobs, destinations, sends, incoming_bytes, rescues }
+        let (waiting, serial, jobs, destinations, sends, rescues) = Default::default();
+        let (incoming_bytes, incoming_counts) = Default::default();
+        Self { waiting, serial, jobs, destinations, sends, incoming_bytes, incoming_counts, rescues }
     }
 }
 
@@ -222,15 +243,20 @@ impl<Work> RepairQueue<Work> {
         }
         self.sends.retain(|_, sends| !sends.is_empty());
         self.incoming_bytes.retain(|_, bytes| *bytes > 0);
+        self.incoming_counts.retain(|_, counts| *counts != [0; 2]);
         self.add(repairs, now);
     }
 
     /// Drops the repairs of this `origin` that wait from an inventory of that time, or from an older one.
     pub fn withdraw(&mut self, origin: Origin, seen_at: Instant) {
+        self.withdraw_where(origin, |repair| repair.seen_at <= seen_at);
+    }
+
+    fn withdraw_where(&mut self, origin: Origin, goes: impl Fn(&Repair<Work>) -> bool) {
         let destinations = self.destinations.entry(origin).or_default();
         self.waiting.retain(|_, waiting| {
             waiting.retain(|turn, repair| {
-                let stays = repair.origin != origin || repair.seen_at > seen_at;
+                let stays = repair.origin != origin || !goes(repair);
                 if !stays {
                     self.jobs.entry(repair.files[0].job.clone()).or_default().close(turn);
                     repair.files.iter().for_each(|file| drop(destinations.remove(file)));
@@ -295,7 +321,11 @@ impl<Work> RepairQueue<Work> {
         };
         let may_begin = |(turn, repair): &(&Turn, &Repair<Work>)| {
             let incoming_bytes_max = INCOMING_BYTES_MAX * if turn.is_last_copy() { 2 } else { 1 };
-            let has_room = |host| self.incoming_bytes.get(host).is_none_or(|it| *it < incoming_bytes_max);
+            let has_room = |host| {
+                self.incoming_bytes.get(host).is_none_or(|it| *it < incoming_bytes_max)
+                    && (turn.is_last_copy()
+                        || self.incoming_counts.get(host).is_none_or(|it| it.contains(&0)))
+            };
             // A further copy may be read from any holder.
             let mut senders = source.iter().chain(repair.leavers.iter().filter(|_| !turn.is_last_copy()));
             repair.targets.iter().all(has_room) && !senders.any(|host| self.rescues.hold_up(host, &turn.rank))
@@ -311,6 +341,7 @@ impl<Work> RepairQueue<Work> {
         self.note_destination(&repair, &repair.targets, true, None);
         for target in &repair.targets {
             *self.incoming_bytes.entry(target.clone()).or_default() += repair.incoming_bytes();
+            self.incoming_counts.entry(target.clone()).or_default()[usize::from(turn.is_last_copy())] += 1;
         }
         if let Some(sender) = source.clone().filter(|_| turn.is_last_copy()) {
             let rescue = Rescue {
@@ -319,6 +350,8 @@ impl<Work> RepairQueue<Work> {
                 target: repair.targets.first().cloned(),
                 leavers: repair.leavers.clone(),
                 is_paced: repair.is_paced,
+                lacks_reports: repair.lacks_reports,
+                is_joined: repair.is_joined,
                 arrived_bytes: repair.arrived_bytes.clone(),
                 began_at: now,
                 progress: (0, now),
@@ -337,8 +370,14 @@ impl<Work> RepairQueue<Work> {
         }
         for target in &repair.targets {
             self.incoming_bytes.entry(target.clone()).and_modify(|bytes| *bytes -= repair.incoming_bytes());
+            self.incoming_counts.entry(target.clone()).or_default()[usize::from(turn.is_last_copy())] -= 1;
         }
-        self.rescues.end(turn, !new_holders.is_empty(), now);
+        if turn.is_last_copy() && new_holders.is_empty() && !self.rescues.has_failed(&repair.files[0]) {
+            let shares_a_link =
+                |it: &Repair<Work>| it.source.as_ref().is_some_and(|id| repair.leavers.contains(id));
+            self.withdraw_where(Origin::Notice, |it| turn.rank.goes_before(&it.rank) && shares_a_link(it));
+        }
+        self.rescues.end(turn, !new_holders.is_empty());
         let job = self.jobs.entry(repair.files[0].job.clone()).or_default();
         job.close(turn);
         if has_failed && repair.origin == Origin::Pass {
@@ -359,7 +398,9 @@ impl<Work> RepairQueue<Work> {
         targets: usize,
         now: Instant,
     ) -> bool {
-        let lagging = self.rescues.take_lagging(sender, ends_at, targets, now);
+        let waiting = self.waiting.get(&Some(sender.clone())).into_iter().flat_map(BTreeMap::values);
+        let waiting_bytes = || waiting.filter(|it| it.is_paced).map(|it| it.files[0].bytes).sum();
+        let lagging = self.rescues.take_lagging(sender, waiting_bytes, ends_at, targets, now);
         for (turn, sender, files) in &lagging {
             self.sends.entry(Some(sender.clone())).or_default().remove(turn);
             let destinations = self.destinations.entry(Origin::Notice).or_default();

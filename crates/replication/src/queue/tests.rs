@@ -1,3 +1,5 @@
+use std::sync::atomic::Ordering::Relaxed;
+
 use proptest::prelude::*;
 
 use super::*;
@@ -107,23 +109,62 @@ fn neither_partner_begins_anything_less_urgent_beside_a_last_copy() {
         assert_eq!(running.repair.files[0].step, step);
         queue.end(running, &running.repair.targets, false, now);
     }
-    assert_eq!(queue.rescues().sent_bytes(&"a".parse().unwrap()), 32 << 20);
+    assert_eq!(queue.rescues().sent_bytes(&"a".parse().unwrap(), false), 32 << 20);
 }
 
 #[test]
-fn the_silence_of_an_earlier_release_does_not_put_a_host_behind() {
+fn the_silence_of_an_earlier_release_puts_a_host_behind_only_after_a_while() {
     for lacks_reports in [false, true] {
-        let (mut queue, now) = (RepairQueue::default(), Instant::now());
+        let (mut queue, began_at) = (RepairQueue::default(), Instant::now());
         let copies = last_copies(1..2, ["a", "c"], Urgency::NewestStep);
-        copies.iter().filter(|_| lacks_reports).for_each(Repair::expect_no_reports);
-        queue.add(copies, now);
-        queue.begin(now);
-        let (pace, sent_bytes) = (
-            Pace { began_at: now, due_at: now + 20 * SECOND },
-            queue.rescues().sent_bytes(&"a".parse().unwrap()),
-        );
-        assert_eq!(pace.reach_bytes(sent_bytes, now + 3 * SECOND) < 16 << 20, !lacks_reports);
+        queue.add(copies.into_iter().map(|it| Repair { lacks_reports, ..it }).collect(), began_at);
+        queue.begin(began_at);
+        let pace = Pace { began_at, due_at: began_at + 20 * SECOND };
+        let is_behind = |seconds: u32| {
+            let now = began_at + seconds * SECOND;
+            let sent_bytes = queue.rescues().sent_bytes(&"a".parse().unwrap(), pace.trusts_silence(now));
+            pace.reach_bytes(sent_bytes, now) < 16 << 20
+        };
+        assert_eq!([3, 4].map(is_behind), [!lacks_reports, true]);
     }
+}
+
+/// How many of a sender's eight copies are given up, if together they need so many seconds of its 25, and its partner has eight too.
+/// A small copy has had the link alone before them.
+fn lags_on_a_full_link(seconds: u32, targets: usize) -> usize {
+    let (mut queue, began_at) = (RepairQueue::default(), Instant::now());
+    let mut small = last_copies(0..1, ["a", "c"], Urgency::NewestStep);
+    small[0].files[0].bytes = 100 << 10;
+    queue.add(small, began_at);
+    let small = queue.begin(began_at).remove(0);
+    queue.end(&small, &small.repair.targets, false, began_at + SECOND * seconds / 1280);
+    queue.add(last_copies(1..9, ["a", ["c", "d"][targets - 1]], Urgency::NewestStep), began_at);
+    queue.add(last_copies(9..17, ["b", "c"], Urgency::NewestStep), began_at);
+    let running = queue.begin(began_at);
+    for tenths in 1..10 * seconds.min(25) {
+        let arrived_bytes = (16 << 20) * u64::from(tenths) / u64::from(10 * seconds);
+        running.iter().for_each(|it| it.repair.arrived_bytes.store(arrived_bytes, Relaxed));
+        for sender in ["a", "b"].map(|id| id.parse().unwrap()) {
+            queue.give_up_lagging(&sender, began_at + 25 * SECOND, targets, began_at + tenths * SECOND / 10);
+        }
+    }
+    8 - queue.rescues().loads().filter(|(sender, ..)| sender.as_str() == "a").count()
+}
+
+#[test]
+fn no_copy_is_sent_twice_while_its_sender_is_on_time_or_no_link_has_room() {
+    assert_eq!([(18, 2), (22, 1), (24, 2), (40, 1)].map(|it| lags_on_a_full_link(it.0, it.1)), [0; 4]);
+}
+
+#[test]
+fn a_host_that_is_getting_a_last_copy_takes_other_copies_one_at_a_time() {
+    let (mut queue, now) = (RepairQueue::default(), Instant::now());
+    queue.add(last_copies(1..2, ["a", "c"], Urgency::NewestStep), now);
+    queue.add(shards("other", 0..8, ["d", "c"], Urgency::NewestStep), now);
+    let begun = begin_all(&mut queue);
+    assert_eq!(begun.len(), 2);
+    queue.end(&begun[0], &begun[0].repair.targets, false, now);
+    assert_eq!(begin_all(&mut queue).len(), 7);
 }
 
 #[test]

@@ -147,6 +147,7 @@ async fn carry_out(term: &Arc<Term>, running: Running<Work>) {
     let Repair { files, origin, rank, source, arrived_bytes, work, .. } = &running.repair;
     let (file, inventory) = (&files[0], &*work.inventory);
     let arrived_bytes = rank.risk().is_of_a_last_copy().then_some(&**arrived_bytes);
+    tracing::debug!(target: "copies", %file, ?origin, ?source, targets = ?running.repair.targets, ?rank, "begins");
     let is_withdrawn = async {
         let Purpose::Request(reply) = &work.purpose else { return std::future::pending().await };
         reply.closed().await
@@ -162,6 +163,7 @@ async fn carry_out(term: &Arc<Term>, running: Running<Work>) {
         () = is_withdrawn => Outcome { holders: Vec::new(), has_failed: true },
         outcome = outcome => outcome,
     };
+    tracing::debug!(target: "copies", %file, ?origin, has_failed, "ends");
     let before = inventory.holders(file).intact;
     holders.retain(|host| !before.contains(host));
     if *origin == Origin::Pass && !holders.is_empty() && rank.urgency() < Urgency::Unknown {
@@ -172,8 +174,9 @@ async fn carry_out(term: &Arc<Term>, running: Running<Work>) {
     }
     let mut queue = term.copier.queue.lock();
     let was_pressed = queue.most_pressing(&file.job).is_some();
+    let is_news = !holders.is_empty() || rank.risk().is_of_a_last_copy() && !queue.rescues().has_failed(file);
     queue.end(&running, &work.ids(&holders), has_failed, Instant::now());
-    if *origin == Origin::Notice && !holders.is_empty() && queue.is_idle(source) {
+    if *origin == Origin::Notice && is_news && queue.is_idle(source) {
         term.copier.has_handed_over.notify_one();
     }
     if *origin == Origin::Pass

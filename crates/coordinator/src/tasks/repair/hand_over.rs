@@ -4,7 +4,9 @@
 //! - A host is let go only if an inventory, which was begun after its last duty had ended, shows no last copy on it. Until then
 //!   the hand-over is repeated, for as long as the host stays, which may be beyond its notice.
 //! - Those inventories fence, so no removal that was decided earlier takes a copy that they count.
-//! - Nor while it would leave a copy alone that is not confirmed. If its holder is late in rereading that, the leaver sends its own.
+//! - Nor before a staying host has confirmed a copy of each of its files. If that is late in rereading it, the leaver sends its own.
+//! - A host that is away counts as a receiver, so a leaver that needs it stays until its notice ends. Only a pool whose hosts are
+//!   all leaving, each with saved state, has nobody to wait for.
 //! - Each host sends its own files, and inventories are taken meanwhile, so none waits for another's copies.
 //! - All of it follows from what the hosts report, so a new leader goes on even with the copies that are half sent.
 
@@ -19,15 +21,17 @@ use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{FileId, Peer};
 use trimtab_replication::pace::Pace;
-use trimtab_replication::queue::{Origin, Repair, Urgency};
+use trimtab_replication::queue::{Origin, Urgency};
 use trimtab_replication::rereads::{HeldFile, Rereads};
 use trimtab_replication::rule::{Releases, Risk};
 
 use crate::inventory::{FailedRoutes, HostInventory, Inventory, TIMEOUT};
+use crate::state::receivers::Receivers;
 use crate::state::{Event, Leaver};
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::repair::last_copies::{AtRisk, Newest, at_risk, prioritize, receivers};
-use crate::tasks::repair::plan::{Arrivals, hand_overs};
+use crate::tasks::repair::last_copies::{AtRisk, Held, Newest, at_risk, awaiting_a_return, prioritize};
+use crate::tasks::repair::plan::{Arrivals, hand_overs, reports_arrivals};
+use crate::tasks::repair::stragglers;
 use crate::tasks::term::Term;
 
 const MANIFESTS_AT_ONCE: usize = 16;
@@ -35,7 +39,8 @@ const MANIFESTS_AT_ONCE: usize = 16;
 const MANIFESTS_AWAITED_FOR: Duration = Duration::from_secs(1);
 /// Without an answer, a copy is at worst made twice.
 const ARRIVALS_AWAITED_FOR: Duration = Duration::from_secs(1);
-const ARRIVALS_PROTOCOL: u32 = 16;
+/// After a silence of its sender, the reports of a copy may take so long to come again.
+const REPORTS_RESUME_WITHIN: Duration = Duration::from_millis(450);
 const LEAVERS_POLL: Duration = Duration::from_millis(50);
 const PAUSE_BETWEEN_INVENTORIES: Duration = Duration::from_secs(1);
 /// A disk that hangs may cost one part in so many of the time that is left.
@@ -60,6 +65,10 @@ struct HandOver {
     /// By the name of the manifest.
     newest: BTreeMap<FileId, Arc<Newest>>,
     failed_routes: FailedRoutes,
+    /// The hosts that an inventory has waited for in vain.
+    overdue: BTreeSet<HostId>,
+    /// When each leaver was last heard, and when its latest silence ended.
+    heard_at: BTreeMap<HostId, (Instant, Option<Instant>)>,
 }
 
 /// What one host has to send. It shares its link with jobs only while its mean pace so far would do.
@@ -73,9 +82,13 @@ struct Sending {
 /// What one inventory shows.
 struct Survey {
     inventory: Inventory,
-    has_receivers: bool,
+    receivers: Receivers,
+    /// The leavers that need a host which is away.
+    held: Held,
+    /// The hosts that were waited for.
+    awaited: BTreeSet<HostId>,
     files: Vec<AtRisk>,
-    /// The confirmed copies that a stable leaver would leave alone.
+    /// The confirmed copies of the files that leavers have.
     confirmed: BTreeSet<HeldFile>,
     arrivals: Arrivals,
     newest: BTreeMap<FileId, Arc<Newest>>,
@@ -85,20 +98,27 @@ struct Survey {
 pub(crate) async fn run(term: &Arc<Term>) {
     let (mut work, mut rereads) = (HandOver::default(), FuturesUnordered::new());
     let (mut surveying, mut is_due_at) = (Box::pin(Fuse::terminated()), Instant::now());
+    let mut is_patient_since = None;
     loop {
-        if surveying.is_terminated() {
+        let is_held_up =
+            is_patient_since.is_some_and(|at: Instant| at.elapsed() >= PAUSE_BETWEEN_INVENTORIES);
+        if surveying.is_terminated() || is_held_up && work.has_new(&term.state().leavers()) {
             let leavers = term.state().leavers();
             if leavers.is_empty() {
                 term.copier.end_hand_over();
                 return drop(term.handle(Event::HandOverEnded));
             }
             let unsaved_steps = term.state().steps_to_hand_over();
-            if Instant::now() >= is_due_at
+            let is_due = Instant::now() >= is_due_at
                 || leavers.iter().any(|it| !work.leavers.contains(it))
-                || unsaved_steps.iter().any(|it| !work.unsaved_steps.contains(it))
-            {
+                || unsaved_steps.iter().any(|it| !work.unsaved_steps.contains(it));
+            if is_due && !(work.due.is_empty() && term.state().are_hosts_calling_back()) {
+                // If every inventory were hurried, a leaver with a slow disk would be in none.
+                let is_hurried =
+                    work.has_new(&leavers) && (work.inventory.is_none() || is_patient_since.is_some());
                 (work.leavers, work.unsaved_steps) = (leavers, unsaved_steps);
-                surveying.set(work.survey(term).fuse());
+                surveying.set(work.survey(term, is_hurried).fuse());
+                is_patient_since = (!is_hurried).then(Instant::now);
                 is_due_at = Instant::now() + 2 * TIMEOUT;
             }
         }
@@ -108,8 +128,10 @@ pub(crate) async fn run(term: &Arc<Term>) {
         tokio::select! {
             biased;
             survey = &mut surveying => {
+                let is_partial = is_patient_since.is_none() && !survey.inventory.unanswered.is_empty();
                 work.take_in(term, survey);
-                is_due_at = is_due_at.min(Instant::now() + PAUSE_BETWEEN_INVENTORIES);
+                let pause = if is_partial { Duration::ZERO } else { PAUSE_BETWEEN_INVENTORIES };
+                is_due_at = is_due_at.min(Instant::now() + pause);
             }
             () = term.copier.has_handed_over.notified() => is_due_at = Instant::now(),
             Some((copy, is_intact)) = rereads.next() => {
@@ -123,7 +145,28 @@ pub(crate) async fn run(term: &Arc<Term>) {
 }
 
 impl HandOver {
-    fn survey<'a>(&self, term: &'a Term) -> impl Future<Output = Survey> + use<'a> {
+    fn has_new(&self, leavers: &[Leaver]) -> bool {
+        let known = BTreeSet::from_iter(self.leavers.iter().map(|it| &it.id));
+        leavers.iter().any(|it| !known.contains(&it.id))
+    }
+
+    /// The hosts without which the next inventory would be of little use.
+    fn awaited(&self, term: &Term, is_hurried: bool) -> BTreeSet<HostId> {
+        let Some(inventory) = &self.inventory else { return BTreeSet::new() };
+        let leavers = self.leavers.iter().map(|it| &it.id);
+        if is_hurried {
+            return leavers.filter(|id| inventory.host(id).is_some()).cloned().collect();
+        }
+        let may_have_their_files = |id: &&HostId| {
+            let listing = inventory.last_listings.lock().get(*id).cloned();
+            term.state().has_duty(id) || listing.is_none_or(|it| self.due.iter().any(|due| it.has(&due.file)))
+        };
+        let answered = inventory.hosts.iter().map(|it| &it.peer.id);
+        let others = answered.chain(inventory.unanswered.iter().filter(may_have_their_files));
+        others.filter(|id| !self.overdue.contains(*id)).chain(leavers).cloned().collect()
+    }
+
+    fn survey<'a>(&self, term: &'a Term, is_hurried: bool) -> impl Future<Output = Survey> + use<'a> {
         // A host that has outstayed its notice hurries no listing, or a slow disk would keep it for good.
         let time_left =
             self.leavers.iter().filter_map(|it| it.ends_at.checked_duration_since(Instant::now())).min();
@@ -137,12 +180,15 @@ impl HandOver {
         let manifests_awaited_for =
             if self.handed_over.is_empty() { MANIFESTS_AWAITED_FOR } else { hosts.patience };
         let (earlier, confirmed_earlier) = (self.inventory.clone(), self.rereads.confirmed().clone());
+        let awaited = self.awaited(term, is_hurried);
         async move {
             let arrivals = async { if earlier.is_none() { arrivals(term).await } else { BTreeMap::new() } };
             let (inventory, arrivals) =
-                join(hosts.fill(None, |id| leavers.contains(id), true, false), arrivals).await;
-            let receivers = receivers(&term.state());
-            let inventory = inventory.counting_only(|host| receivers.contains(&host.peer.id));
+                join(stragglers::list(hosts, &leavers, awaited.clone(), time_left), arrivals).await;
+            let receivers = term.state().receivers();
+            let inventory = inventory
+                .counting_only(|host| receivers.present.contains(&host.peer.id) && !host.gone.is_cancelled());
+            let held = awaiting_a_return(&term.state(), &inventory, &receivers);
             let mut confirmed = BTreeSet::new();
             let is_confirmed = |host: usize, file: &FileId| {
                 let HostInventory { peer, session, .. } = &inventory.hosts[host];
@@ -155,7 +201,8 @@ impl HandOver {
                     && confirmed.insert(copy)
             };
             let was_handed_over = |file: &FileId| handed_over.contains(file);
-            let mut files = at_risk(&term.state(), &inventory, &receivers, was_handed_over, is_confirmed);
+            let mut files =
+                at_risk(&term.state(), &inventory, &receivers.present, was_handed_over, is_confirmed);
             let manifests = BTreeSet::from_iter({
                 let (state, jobs) = (term.state(), BTreeSet::from_iter(files.iter().map(|it| &it.file.job)));
                 let saved = jobs.into_iter().filter_map(|job| state.jobs.get(job)?.record.saved.as_ref());
@@ -179,27 +226,26 @@ impl HandOver {
                 &known.iter().map(|(name, it)| (name.job.clone(), &**it)).collect(),
                 &sufficient,
             );
-            Survey {
-                inventory,
-                has_receivers: !receivers.is_empty(),
-                files,
-                confirmed,
-                arrivals,
-                newest: known,
-            }
+            Survey { inventory, receivers, held, awaited, files, confirmed, arrivals, newest: known }
         }
     }
 
     /// Replaces the queues, and lets the hosts go that are done.
     fn take_in(&mut self, term: &Arc<Term>, survey: Survey) {
-        let Survey { inventory, has_receivers, mut files, confirmed, arrivals, newest } = survey;
+        let Survey { inventory, receivers, held, awaited, mut files, confirmed, arrivals, newest } = survey;
         let (inventory, now) = (Arc::new(inventory), Instant::now());
+        let has_receivers = !receivers.present.is_empty();
+        tracing::debug!(target: "copies", at_risk = files.len(), unanswered = ?inventory.unanswered, held = ?held.hosts, "surveyed");
         self.arrivals.extend(arrivals);
+        self.overdue.retain(|id| inventory.host(id).is_none());
+        self.overdue.extend(inventory.unanswered.iter().filter(|id| awaited.contains(*id)).cloned());
         let may_fit = |it: &AtRisk| {
             let has_room = |host: &HostInventory| {
                 !host.draining && host.free_bytes >= it.file.bytes && (it.risk == Risk::Lost || !host.is_spot)
             };
-            !inventory.unanswered.is_empty() || inventory.hosts.iter().any(has_room)
+            receivers.expects_any()
+                || !inventory.unanswered.is_empty()
+                || inventory.hosts.iter().any(has_room)
         };
         let last_copies = files.iter().filter(|it| it.risk.is_of_a_last_copy());
         // A job that depends on its hosts' return in any case gains nothing by giving up a step.
@@ -213,19 +259,21 @@ impl HandOver {
         let is_awaited = |it: &AtRisk| {
             it.risk.is_of_a_last_copy()
                 && !stranded.contains(&it.file.job)
-                && (it.urgency != Urgency::KeptStep || may_fit(it))
+                && (!(Urgency::OpenHistory..=Urgency::KeptHistory).contains(&it.urgency) || may_fit(it))
         };
         let jobs_with_last_copies = |urgency: Urgency| {
             let last_copies = files.iter().filter(|it| it.urgency <= urgency && is_awaited(it));
             BTreeSet::from_iter(last_copies.map(|it| it.file.job.clone()))
         };
-        let (endangered, unfinished) =
-            (jobs_with_last_copies(Urgency::NewestStep), jobs_with_last_copies(Urgency::UnsavedStep));
+        let (mut endangered, unfinished) =
+            (jobs_with_last_copies(Urgency::OpenHistory), jobs_with_last_copies(Urgency::UnsavedStep));
+        endangered.extend(held.jobs.into_iter().filter(|_| receivers.expects_a_better_one()));
         let is_safe = |manifest: &&FileId| {
             let state = term.state();
             let is_counted =
                 |id: &HostId| state.notice(id).is_none() || inventory.host(id).is_some() || !has_receivers;
             !unfinished.contains(&manifest.job)
+                && !receivers.expects_a_better_one()
                 && state.jobs[&manifest.job].live.involved.iter().all(is_counted)
         };
         let safe_steps = self.unsaved_steps.iter().filter(is_safe).cloned().collect();
@@ -234,19 +282,29 @@ impl HandOver {
         let (mut releases, mut unconfirmed) = (Releases::default(), Vec::new());
         let ends_at = BTreeMap::from_iter(self.leavers.iter().map(|it| (&it.id, it.ends_at)));
         for it in &mut files {
-            it.is_paced = it.urgency <= Urgency::KeptStep && is_awaited(it);
+            it.is_paced = it.urgency <= Urgency::KeptHistory && is_awaited(it);
             releases.note(it.leavers.iter().cloned(), it.risk);
             if it.risk == Risk::Unconfirmed {
-                let holder = inventory.hosts[inventory.lasting_holders(&it.file)[0]].peer.id.clone();
+                let holders =
+                    inventory.lasting_holders(&it.file).into_iter().map(|host| &inventory.hosts[host]);
+                let copies = holders.map(|host| ((host.peer.id.clone(), it.file.clone()), host.is_spot));
+                let best = copies.min_by_key(|(copy, is_spot)| (self.rereads.has_failed(copy), *is_spot));
                 let earliest = it.leavers.iter().filter_map(|id| ends_at.get(id)).min();
-                unconfirmed.extend(earliest.map(|&at| ((holder, it.file.clone()), at)));
+                unconfirmed.extend(best.map(|(copy, _)| copy).zip(earliest.copied()));
             }
         }
-        let is_done = |Leaver { id, ends_at, is_free, .. }: &&Leaver| {
-            *is_free
-                && (inventory.host(id).is_some() || !has_receivers)
-                && releases.may_release(id, Some(*ends_at), now)
-        };
+        releases.hold_until_their_deadlines(held.hosts);
+        let ids = self.leavers.iter().map(|it| it.id.clone());
+        let unlisted = ids.clone().filter(|id| inventory.host(id).is_none());
+        if has_receivers {
+            releases.note(unlisted, Risk::Lost);
+        } else if receivers.awaited().is_some() {
+            releases.hold_until_their_deadlines(unlisted);
+        } else if !self.leavers.iter().all(|it| it.is_free) {
+            // The pool stops as a whole. If some hosts went first, the others would wait for their return.
+            releases.hold_until_their_deadlines(ids);
+        }
+        let is_done = |it: &&Leaver| it.is_free && releases.may_release(&it.id, Some(it.ends_at), now);
         term.handle(Event::HandedOver(self.leavers.iter().filter(is_done).cloned().collect()));
 
         let late = self.rereads.expect(confirmed, unconfirmed, now);
@@ -263,11 +321,6 @@ impl HandOver {
         let Some(inventory) = &self.inventory else { return };
         let (repairs, mut due_bytes) =
             (hand_overs(term, inventory, &self.due, &self.arrivals), BTreeMap::new());
-        let lacks_reports = {
-            let state = term.state();
-            state.hosts.keys().filter_map(|id| state.session(id)).any(|it| it.protocol < ARRIVALS_PROTOCOL)
-        };
-        repairs.iter().filter(|_| lacks_reports).for_each(Repair::expect_no_reports);
         for repair in &repairs {
             for host in repair.leavers.iter().filter(|_| repair.is_paced) {
                 *due_bytes.entry(host).or_default() += repair.files[0].bytes;
@@ -279,7 +332,7 @@ impl HandOver {
             let sending = self.paces.entry(id.clone()).or_insert_with(|| Sending {
                 pace: Pace { began_at: Instant::now(), due_at: *last_copies_due_at },
                 due_bytes: 0,
-                sent_before_bytes: term.copier.queue().rescues().sent_bytes(id),
+                sent_before_bytes: term.copier.queue().rescues().sent_bytes(id, false),
             });
             sending.due_bytes = sending.due_bytes.max(bytes);
         }
@@ -290,9 +343,18 @@ impl HandOver {
         let Some(inventory) = &self.inventory else { return };
         let is_target = |host: &&HostInventory| !host.draining && !host.is_spot && !host.in_backoff;
         let targets = inventory.hosts.iter().filter(is_target).take(2).count();
-        let lags =
-            |it: &&Leaver| term.copier.queue().give_up_lagging(&it.id, it.ends_at, targets, Instant::now());
-        if self.leavers.iter().filter(lags).count() > 0 {
+        let mut has_lags = false;
+        for Leaver { id, ends_at, .. } in &self.leavers {
+            // A copy also seems to stand still if this server is cut off, so it is judged only as its sender is heard.
+            let Some((heard_at, beats_apart)) = term.state().last_heartbeat(id) else { continue };
+            let (before, resumed_at) = self.heard_at.entry(id.clone()).or_insert((heard_at, None));
+            let gap = heard_at - std::mem::replace(before, heard_at);
+            *resumed_at = (gap > 2 * beats_apart).then_some(heard_at).or(*resumed_at);
+            has_lags |= !gap.is_zero()
+                && resumed_at.is_none_or(|at| at.elapsed() >= REPORTS_RESUME_WITHIN)
+                && term.copier.queue().give_up_lagging(id, *ends_at, targets, Instant::now());
+        }
+        if has_lags {
             self.queue_copies(term);
         }
     }
@@ -313,8 +375,8 @@ impl HandOver {
     fn judge_paces(&self, term: &Arc<Term>) {
         for (host, Sending { pace, due_bytes, sent_before_bytes }) in &self.paces {
             let sent_bytes =
-                term.copier.queue().rescues().sent_bytes(host).saturating_sub(*sent_before_bytes);
-            if pace.reach_bytes(sent_bytes, Instant::now()) < *due_bytes {
+                term.copier.queue().rescues().sent_bytes(host, pace.trusts_silence(Instant::now()));
+            if pace.reach_bytes(sent_bytes.saturating_sub(*sent_before_bytes), Instant::now()) < *due_bytes {
                 term.handle(Event::HandOverIsBehind(host));
             }
         }
@@ -331,8 +393,7 @@ async fn arrivals(term: &Term) -> Arrivals {
         Vec::from_iter(routes.into_iter().map(|(file, holders)| (file, route(holders))))
     };
     let may_have_some = |host: &&HostInventory| {
-        let can_say = term.state().session(&host.peer.id).is_some_and(|it| it.protocol >= ARRIVALS_PROTOCOL);
-        can_say && host.stays() && !host.is_spot
+        reports_arrivals(&term.state(), &host.peer.id) && host.stays() && !host.is_spot
     };
     let answers = FuturesUnordered::from_iter(present.hosts.iter().filter(may_have_some).map(ask));
     answers.take_until(sleep(ARRIVALS_AWAITED_FOR)).concat().await.into_iter().collect()

@@ -16,7 +16,7 @@ use crate::state::{Copies, Event, JobEntry};
 use crate::tasks::jobs::loadable::{describe_chunks, describe_file, read_manifest, salvage};
 use crate::tasks::jobs::restore::has_its_shards;
 use crate::tasks::repair::Snapshot;
-use crate::tasks::repair::needs::{Manifests, Needs, Wanted};
+use crate::tasks::repair::needs::{Manifests, Needs, Wanted, bridge_gaps};
 use crate::tasks::repair::plan::Want;
 use crate::tasks::term::Term;
 
@@ -27,7 +27,10 @@ pub(super) struct JobFiles {
     pub id: JobId,
     pub snapshot: Snapshot,
     pub submission: File,
+    /// Whole forms stand in for the logs that have a gap.
     manifests: Manifests,
+    /// The manifests of those steps as they were saved.
+    with_gaps: Vec<Arc<Manifest>>,
     copies: usize,
     /// The newest step and the kept ones, as far as they have a gradient log.
     pub logged_steps: Vec<LoggedStep>,
@@ -49,7 +52,7 @@ pub(super) struct JobRepair<'a> {
 }
 
 impl JobFiles {
-    pub fn new(id: JobId, snapshot: Snapshot, manifests: Manifests, inventory: &Inventory) -> Self {
+    pub fn new(id: JobId, snapshot: Snapshot, mut manifests: Manifests, inventory: &Inventory) -> Self {
         let kept = manifests.first().and_then(|(_, newest)| newest.as_ref()).map_or(&[][..], |it| &it.kept);
         let logged = |(id, manifest): &(FileId, Option<Arc<Manifest>>)| {
             let is_kept = kept.binary_search(id).is_ok();
@@ -58,6 +61,10 @@ impl JobFiles {
             Some(LoggedStep { whole_forms: manifest.whole_forms(id), manifest, is_kept })
         };
         let logged_steps = manifests.iter().filter_map(logged).collect();
+        let bridge = |(id, manifest): &mut (FileId, Option<Arc<Manifest>>)| {
+            manifest.replace(bridge_gaps(id, manifest.as_ref()?, inventory)?.into())
+        };
+        let with_gaps = manifests.iter_mut().filter_map(bridge).collect();
         let submission = snapshot.record.submission.to_file(&id);
         let record = &snapshot.record;
         let mut copies = record.submission.job.spec.save.copies;
@@ -68,7 +75,7 @@ impl JobFiles {
         } else if record.saved.is_none() {
             copies = copies.min(inventory.hosts.iter().filter(|host| !host.draining).count().max(2));
         }
-        Self { submission, id, snapshot, manifests, copies, logged_steps }
+        Self { submission, id, snapshot, manifests, with_gaps, copies, logged_steps }
     }
 
     pub fn whole_forms(&self) -> impl Iterator<Item = &FileId> {
@@ -88,7 +95,7 @@ impl<'a> JobRepair<'a> {
     pub fn new(files: &'a JobFiles, inventory: &Inventory) -> Self {
         let JobFiles { snapshot, submission, manifests, .. } = files;
         let mut needs = Needs::new(&snapshot.record, submission.id(), manifests);
-        needs.keep(files.whole_forms());
+        needs.keep(files.whole_forms().chain(files.with_gaps.iter().flat_map(|it| it.shard_files())));
         let holders =
             Vec::from_iter(needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)));
         Self { files, needs, holders }

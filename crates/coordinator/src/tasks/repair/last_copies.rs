@@ -2,8 +2,9 @@
 //!
 //! Invariants:
 //! - A copy counts only on a host that stays, and so on none that is draining or has a notice.
-//! - A file whose copy a staying stable host has confirmed is left to the repairer, so a host that only restarts moves no other.
-//! - The newest steps of all jobs come before the kept, the unsaved and the other ones, and every first copy comes before any second.
+//! - A file of which a staying host has confirmed a copy is left to the repairer, so a host that only restarts moves no other.
+//! - The states of all jobs come first, then their kept steps, their history, the unsaved steps and the others. Every first copy comes
+//!   before any second.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use trimtab_replication::rule::{Risk, Rule};
 use crate::inventory::Inventory;
 use crate::record::DesiredState;
 use crate::state::State;
+use crate::state::receivers::{Receivers, Tenure};
 
 /// A file that some hosts should not leave without.
 pub(super) struct AtRisk {
@@ -27,7 +29,7 @@ pub(super) struct AtRisk {
     pub leavers: Vec<HostId>,
     /// How many it should have next.
     pub copies: usize,
-    /// Whether the leavers wait for a pass to copy it. That counts none on a spot host with a notice, or on a disk that cannot sync.
+    /// Whether the leavers wait for a pass to copy it. That counts none on a spot host with a notice.
     pub awaits_repair: bool,
     /// Whether a leaver stops working for jobs if it would not send this in time otherwise.
     pub is_paced: bool,
@@ -36,7 +38,8 @@ pub(super) struct AtRisk {
 /// What is known of a job's saved step.
 pub(super) struct Newest {
     step: u64,
-    files: BTreeSet<FileId>,
+    state: BTreeSet<FileId>,
+    history: BTreeMap<FileId, Urgency>,
     retained_steps: BTreeSet<u64>,
     last_kept_step: Option<u64>,
 }
@@ -44,34 +47,68 @@ pub(super) struct Newest {
 impl Newest {
     pub fn of(manifest: &Manifest) -> Self {
         let retained_steps = manifest.retained().map(|earlier| earlier.step).collect();
+        let open = manifest.history_files().map(|file| (file.clone(), Urgency::OpenHistory));
+        let closed = manifest.closed_history_files().map(|file| (file.clone(), Urgency::KeptHistory));
         Self {
             step: manifest.step,
-            files: manifest.files().cloned().collect(),
+            state: manifest.shard_files().cloned().collect(),
+            history: open.chain(closed).collect(),
             retained_steps,
             last_kept_step: manifest.kept.last().map(|it| it.step),
         }
     }
 
-    fn needs(&self, file: &FileId) -> bool {
-        file.kind == Kind::Submission || file.step >= self.step || self.files.contains(file)
-    }
-
     /// Whether it is the job's `known_step`, and can be read from the files that its manifest names.
     pub fn suffices(&self, known_step: u64, inventory: &Inventory) -> bool {
-        self.step == known_step && self.files.iter().all(|file| !inventory.holders(file).intact.is_empty())
+        self.step == known_step && self.state.iter().all(|file| !inventory.holders(file).intact.is_empty())
     }
 }
 
-/// The hosts that take the copies, whether or not they have answered. Draining ones serve only if there is no other.
-pub(super) fn receivers(state: &State) -> BTreeSet<HostId> {
-    let without_notice = |is_draining: bool| {
-        let is_fit = |id: &&HostId| {
-            (state.hosts[*id].draining == is_draining || planted(Bug::HandsOverToDrainedHosts))
-                && state.session(id).is_some_and(|it| it.notice.is_none())
-        };
-        BTreeSet::from_iter(state.hosts.keys().filter(is_fit).cloned())
+/// Each file that hosts with a notice have and that may be saved, with those hosts.
+fn on_leavers<'a>(
+    state: &'a State,
+    inventory: &'a Inventory,
+) -> impl Iterator<Item = (&'a FileId, Vec<usize>)> {
+    let has_notice = Vec::from_iter(inventory.hosts.iter().map(|it| state.notice(&it.peer.id).is_some()));
+    inventory.jobs.values().flatten().chain(&inventory.logs).filter_map(move |(file, holders)| {
+        // A disk that cannot sync has no copy, and yet may be the only one with the content.
+        let is_only_unsynced = holders.intact.is_empty() && holders.has_unsynced;
+        let having = if is_only_unsynced { &holders.damaged } else { &holders.intact };
+        let leavers = Vec::from_iter(having.iter().copied().filter(|&host| has_notice[host]));
+        (!leavers.is_empty() && may_be_saved(state, file)).then_some((file, leavers))
+    })
+}
+
+/// The leavers that wait for a host's return, and the jobs whose files make them.
+#[derive(Default)]
+pub(super) struct Held {
+    pub hosts: BTreeSet<HostId>,
+    pub jobs: BTreeSet<JobId>,
+}
+
+/// Those with a file that only a host which is away could make safe, or a stable leaver without any state after its restart.
+pub(super) fn awaiting_a_return(state: &State, inventory: &Inventory, receivers: &Receivers) -> Held {
+    let tenure = |host: usize| state.hosts.get(&inventory.hosts[host].peer.id).map(|it| it.tenure());
+    let holding = |is_unsafe: &dyn Fn(&FileId) -> bool| {
+        let mut held = Held::default();
+        for (file, leavers) in on_leavers(state, inventory).filter(|(file, _)| is_unsafe(file)) {
+            held.hosts.extend(leavers.into_iter().map(|host| inventory.hosts[host].peer.id.clone()));
+            held.jobs.extend(file.kind.is_state().then(|| file.job.clone()));
+        }
+        held
     };
-    Some(without_notice(false)).filter(|hosts| !hosts.is_empty()).unwrap_or_else(|| without_notice(true))
+    match receivers.awaited() {
+        Some(awaited) => {
+            holding(&|file| inventory.lasting_holders(file).into_iter().all(|it| tenure(it) < Some(awaited)))
+        }
+        None if receivers.present.is_empty() && !planted(Bug::CountsOnlyConnectedReceivers) => {
+            let held = holding(&|file| file.kind.is_state());
+            let mut stable = (0..inventory.hosts.len()).filter(|&host| tenure(host) == Some(Tenure::Stable));
+            let has_a_spare = stable.any(|host| !held.hosts.contains(&inventory.hosts[host].peer.id));
+            if has_a_spare { held } else { Held::default() }
+        }
+        None => Held::default(),
+    }
 }
 
 /// The files whose risk the `receivers` could lower. The `inventory` must count those hosts alone.
@@ -87,36 +124,24 @@ pub(super) fn at_risk(
         0 => Rule::on_any_hosts(copies.min(receivers.len())),
         _ => Rule::new(copies.min(receivers.len()), stable_receivers),
     };
-    let has_notice = Vec::from_iter(inventory.hosts.iter().map(|it| state.notice(&it.peer.id).is_some()));
     let is_spot = |host: &usize| inventory.hosts[*host].is_spot;
-    let files = inventory.jobs.values().flatten().chain(&inventory.logs);
-    let judged = files.filter_map(|(file, holders)| {
-        // A disk that cannot sync has no copy, and yet may be the only one with the content.
-        let is_only_unsynced = holders.intact.is_empty() && holders.has_unsynced;
-        let having = if is_only_unsynced { &holders.damaged } else { &holders.intact };
-        let mut leavers = Vec::from_iter(having.iter().copied().filter(|&host| has_notice[host]));
-        if receivers.is_empty() || leavers.is_empty() || !may_be_saved(state, file) {
-            return None;
-        }
+    let files = on_leavers(state, inventory).take_while(|_| !receivers.is_empty());
+    let judged = files.filter_map(|(file, mut leavers)| {
         let staying = inventory.lasting_holders(file);
         let copies = state.jobs.get(&file.job).map_or(1, |it| it.record.submission.job.spec.save.copies);
         let sites = Vec::from_iter(staying.iter().map(|&host| inventory.hosts[host].site()));
-        let risk = match is_only_unsynced {
-            true => Risk::Short,
-            false => {
-                rule(copies).risk(&sites, !leavers.iter().all(is_spot), || is_confirmed(staying[0], file))?
-            }
-        };
-        let awaits_repair = is_only_unsynced || risk == Risk::Short && !was_handed_over(file);
+        let has_a_confirmed_copy = || staying.iter().any(|&host| is_confirmed(host, file));
+        let risk = rule(copies).risk(&sites, !leavers.iter().all(is_spot), has_a_confirmed_copy)?;
+        let awaits_repair = risk == Risk::Short && !was_handed_over(file);
         if risk == Risk::LeftOnSpotHosts {
             leavers.retain(|host| !is_spot(host));
-        } else if awaits_repair && !is_only_unsynced {
+        } else if awaits_repair {
             // A stable host may only be restarting.
             leavers.retain(|host| is_spot(host) && file.kind != Kind::Submission);
         }
         let copies = match risk {
             Risk::Lost | Risk::LeftOnSpotHosts => 1,
-            Risk::Unconfirmed => 2,
+            Risk::Unconfirmed => staying.len() + 1,
             Risk::Short | Risk::Misplaced => copies,
         };
         let leavers = leavers.into_iter().map(|host| inventory.hosts[host].peer.id.clone()).collect();
@@ -144,6 +169,29 @@ fn may_be_saved(state: &State, file: &FileId) -> bool {
     }
 }
 
+/// What a file that may belong to a saved step is needed for, by its `job`'s manifest or else by its name. `None` if it may be garbage.
+fn urgency_of(file: &FileId, job: Option<&Newest>, is_sufficient: bool) -> Option<Urgency> {
+    let is_history = matches!(file.kind, Kind::Records | Kind::Drops);
+    let is_late = |urgency| if planted(Bug::HandsHistoryOverFirst) { Urgency::NewestStep } else { urgency };
+    match (file.kind, job) {
+        (Kind::Submission, _) => Some(Urgency::NewestStep),
+        (Kind::Log, _) => Some(Urgency::KeptHistory),
+        (_, None) => Some(if is_history { is_late(Urgency::KeptHistory) } else { Urgency::NewestStep }),
+        (_, Some(job)) if is_history => job
+            .history
+            .get(file)
+            .copied()
+            .or((file.step >= job.step).then_some(Urgency::OpenHistory))
+            .map(is_late),
+        (_, Some(job)) if job.state.contains(file) => Some(Urgency::NewestStep),
+        // Whole forms repeat the step. Only the next one can depend on them.
+        (kind, Some(job)) if kind.is_state() && file.step == job.step && is_sufficient => {
+            Some(Urgency::UnsavedStep)
+        }
+        (_, Some(job)) => (file.step >= job.step).then_some(Urgency::NewestStep),
+    }
+}
+
 /// Puts the most urgent first, and small jobs before large ones. Drops what may be garbage, unless it may be a last copy. The steps of
 /// the `sufficient` jobs need only the files that their manifests name.
 pub(super) fn prioritize(
@@ -151,30 +199,32 @@ pub(super) fn prioritize(
     newest: &BTreeMap<JobId, &Newest>,
     sufficient: &BTreeSet<&JobId>,
 ) {
-    let is_of_newest_step =
-        |file: &FileId| file.kind != Kind::Log && newest.get(&file.job).is_none_or(|it| it.needs(file));
-    files.retain(|AtRisk { file, risk, .. }| {
+    files.retain_mut(|AtRisk { file, risk, urgency, .. }| {
+        let job = newest.get(&file.job).copied();
+        let needed_for = urgency_of(file, job, sufficient.contains(&file.job));
+        if *urgency != Urgency::UnsavedStep {
+            let is_kept = job.is_some_and(|it| Some(file.step) <= it.last_kept_step);
+            *urgency = needed_for.unwrap_or(if is_kept { Urgency::KeptStep } else { Urgency::EarlierStep });
+        }
         *risk <= Risk::Unconfirmed
-            || is_of_newest_step(file)
-            || newest.get(&file.job).is_some_and(|it| it.retained_steps.contains(&file.step))
+            || needed_for.is_some()
+            || job.is_some_and(|it| it.retained_steps.contains(&file.step))
     });
-    let mut newest_bytes = BTreeMap::<JobId, u64>::new();
-    for AtRisk { file, urgency, .. } in files.iter_mut().filter(|it| is_of_newest_step(&it.file)) {
-        // Whole forms repeat the step. Only the next one can depend on them.
-        let is_unnamed = |it: &&Newest| file.step == it.step && !it.files.contains(file);
-        if file.kind.is_state()
-            && sufficient.contains(&file.job)
-            && newest.get(&file.job).is_some_and(is_unnamed)
-        {
-            *urgency = Urgency::UnsavedStep;
-        } else {
-            *newest_bytes.entry(file.job.clone()).or_default() += file.bytes;
+    // Neither could be computed again, so whichever of a job's history and its kept steps is smaller goes first.
+    let bytes_of = |urgency: Urgency| {
+        let mut bytes = BTreeMap::<JobId, u64>::new();
+        for it in files.iter().filter(|it| it.urgency == urgency) {
+            *bytes.entry(it.file.job.clone()).or_default() += it.file.bytes;
+        }
+        bytes
+    };
+    let [newest_bytes, kept_bytes, history_bytes] =
+        [Urgency::NewestStep, Urgency::KeptStep, Urgency::KeptHistory].map(bytes_of);
+    for AtRisk { file, urgency, .. } in files.iter_mut().filter(|it| it.urgency == Urgency::KeptHistory) {
+        if history_bytes.get(&file.job) < kept_bytes.get(&file.job) {
+            *urgency = Urgency::OpenHistory;
         }
     }
-    files.iter_mut().filter(|it| !is_of_newest_step(&it.file)).for_each(|it| {
-        let is_kept = newest.get(&it.file.job).is_some_and(|job| Some(it.file.step) <= job.last_kept_step);
-        it.urgency = if is_kept { Urgency::KeptStep } else { Urgency::EarlierStep };
-    });
     // On a busy link a manifest may not arrive in time. Earlier state may then be needed or not, and must not delay the latest.
     let is_unplaced = |it: &AtRisk| {
         it.urgency == Urgency::NewestStep && it.file.kind.is_state() && !newest.contains_key(&it.file.job)

@@ -85,7 +85,7 @@ impl Listing {
 #[derive(Default)]
 pub(crate) struct Review<'a> {
     pub garbage: Vec<&'a FileId>,
-    /// Those that no staying host has.
+    /// Those that no staying host has, or only spot hosts.
     pub stranded: Vec<&'a FileId>,
 }
 
@@ -93,7 +93,7 @@ pub(crate) struct Review<'a> {
 pub(crate) fn review<'a>(term: &Term, inventory: &'a Inventory) -> Review<'a> {
     let mut by_key = BTreeMap::<_, Vec<_>>::new();
     inventory.logs.keys().for_each(|file| by_key.entry(key_of(file)).or_default().push(file));
-    let (mut review, mut due, needed) = (Review::default(), Vec::new(), copies_needed(inventory));
+    let (mut review, mut due) = (Review::default(), Vec::new());
     let (mut uncopied, mut inherited) =
         (BTreeSet::new(), std::mem::take(&mut term.log_copies.lock().inherited));
     for (id, entry) in term.state().jobs.iter().filter(|(_, it)| it.live.is_witnessed()) {
@@ -110,13 +110,18 @@ pub(crate) fn review<'a>(term: &Term, inventory: &'a Inventory) -> Review<'a> {
         let (intact, damaged): (Vec<_>, Vec<_>) =
             files.iter().copied().partition(|file| !inventory.logs[file].intact.is_empty());
         let is_copied = |only: &FileId| {
-            inventory.lasting_holders(only).len() >= needed && stored.is_none_or(|hash| hash == only.hash())
+            are_enough(inventory, &inventory.lasting_holders(only))
+                && stored.is_none_or(|hash| hash == only.hash())
         };
         if !matches!(intact[..], [only] if is_copied(only)) {
             due.push(id.clone());
         }
         review.garbage.extend(damaged);
-        let stays = |file: &FileId| inventory.logs[file].intact.iter().any(|&it| inventory.hosts[it].stays());
+        let stays = |file: &FileId| {
+            let staying =
+                inventory.logs[file].intact.iter().copied().filter(|&it| inventory.hosts[it].stays());
+            !inventory.are_too_few(&Vec::from_iter(staying), 1)
+        };
         review.stranded.extend(intact.into_iter().filter(|file| !stays(file)));
     }
     let copies = &mut *term.log_copies.lock();
@@ -127,8 +132,13 @@ pub(crate) fn review<'a>(term: &Term, inventory: &'a Inventory) -> Review<'a> {
     review
 }
 
-pub(crate) fn copies_needed(hosts: &Inventory) -> usize {
+fn copies_needed(hosts: &Inventory) -> usize {
     hosts.hosts.iter().filter(|host| !host.draining).count().clamp(1, COPIES)
+}
+
+/// Whether a log on these `holders` has all its copies.
+pub(crate) fn are_enough(hosts: &Inventory, holders: &[usize]) -> bool {
+    !hosts.are_too_few(holders, copies_needed(hosts))
 }
 
 /// Returns the hosts that have stored `file`, once they are enough or no other is left to ask.
@@ -138,12 +148,11 @@ pub(crate) async fn put(hosts: &Inventory, file: &File) -> Vec<Peer> {
     let preferences = Preferences { first: key_of(file.id()).0, ..Preferences::default() };
     let (mut puts, needed) = (FuturesUnordered::new(), copies_needed(hosts));
     let (mut holders, mut awaited, mut asked) = (Vec::new(), Vec::new(), Vec::new());
-    while holders.len() < needed {
+    while !are_enough(hosts, &holders) {
         let counted = [&holders[..], &awaited].concat();
         let targets = hosts.next_targets(file.id(), &[], (&counted, &asked), needed, preferences);
-        for host in
-            targets.into_iter().take(needed.saturating_sub(counted.len()).min(TARGETS_MAX - asked.len()))
-        {
+        let lacking = needed.saturating_sub(counted.len()).max(usize::from(!are_enough(hosts, &counted)));
+        for host in targets.into_iter().take(lacking.min(TARGETS_MAX - asked.len())) {
             asked.push(host);
             awaited.push(host);
             puts.push(put(host));

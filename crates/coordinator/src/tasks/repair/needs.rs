@@ -9,6 +9,7 @@ use std::sync::Arc;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, Shard};
 
+use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord};
 use trimtab_replication::queue::Urgency;
 
@@ -36,6 +37,18 @@ pub(super) fn of_newest_step<'a>(id: &'a FileId, manifest: &'a Manifest) -> Vec<
     wanted.extend(of_step(id, Some(manifest), urgency));
     wanted.retain(|it| named.insert(it.file));
     wanted
+}
+
+/// The step `id` with the whole form in place of each chunk's log that has a gap. `None` unless there is such a form.
+pub(super) fn bridge_gaps(id: &FileId, manifest: &Manifest, inventory: &Inventory) -> Option<Manifest> {
+    let exists = |file: &FileId| inventory.holders(file).have_its_content();
+    let gaps = manifest.state().take_while(|_| !manifest.log.files.is_empty()).filter(|it| !exists(&it.file));
+    let chunks = BTreeSet::from_iter(gaps.flat_map(|shard| &shard.chunks).map(|chunk| chunk.index));
+    chunks.first()?;
+    let forms = manifest.whole_forms(id).into_iter().filter(|it| chunks.contains(&it.chunks[0].index));
+    let bridges = BTreeSet::from_iter(forms.map(|it| it.file).filter(exists));
+    bridges.first()?;
+    Some(manifest.clone().with_whole_forms(id, |file| bridges.contains(file)))
 }
 
 /// What one job needs of the disks.
@@ -69,9 +82,9 @@ impl<'a> Needs<'a> {
         Self { wanted, named, unread, record }
     }
 
-    /// Keeps these whole forms too. They are not among the `wanted`, since a step is safe without them.
-    pub fn keep(&mut self, whole_forms: impl Iterator<Item = &'a FileId>) {
-        self.named.extend(whole_forms);
+    /// Keeps these `files` too. They are not among the `wanted`, since a step is safe without them.
+    pub fn keep(&mut self, files: impl Iterator<Item = &'a FileId>) {
+        self.named.extend(files);
     }
 
     /// Whether nothing will ever need `file` again. Older submissions are needed until the newest is safe.

@@ -16,11 +16,12 @@ use trimtab_job::placement::SavePlan;
 use crate::inventory::{Inventory, link_key};
 use crate::state::jobs::assign::{PlannedCopies, Restored};
 use crate::state::shortages::Progress;
-use crate::state::{Event, JobEntry};
+use crate::state::{Event, JobEntry, State};
 use crate::tasks::repair::copier::{Action, Name, Purpose, Work};
 use crate::tasks::repair::last_copies::AtRisk;
 use crate::tasks::repair::needs::{self, Wanted};
 use crate::tasks::term::Term;
+use trimtab_replication::disks::{Disk, Disks};
 use trimtab_replication::queue::{Rank, Repair, Urgency};
 use trimtab_replication::routes::{Lack, Route, Router, bundles};
 use trimtab_replication::rule::Risk;
@@ -140,7 +141,13 @@ pub(super) fn hand_overs(
         lacking_contents(inventory, files.iter().map(|it| Want::of(&it.file, it.urgency, it.copies)));
     contents.sort_by_cached_key(place);
     let indices = |ids: &[HostId]| Vec::from_iter(ids.iter().filter_map(|id| inventory.index_of(id)));
-    let mut router = Router::for_last_copies(inventory.disks());
+    // A host in backoff will do if no stable one is trusted.
+    let has_trusted = inventory.hosts.iter().any(|it| it.stays() && !it.is_spot && !it.in_backoff);
+    let disk = |host: usize| {
+        let disk = inventory.disk(host);
+        Disk { is_open: disk.is_open || !has_trusted && inventory.hosts[host].stays(), ..disk }
+    };
+    let mut router = Router::for_last_copies(Disks::of((0..inventory.hosts.len()).map(disk)));
     {
         let queue = term.copier.queue();
         let lags = inventory.hosts.iter().map(|host| queue.rescues().lags_to(&host.peer.id).min(255) as u8);
@@ -184,9 +191,22 @@ pub(super) fn hand_overs(
         let purpose = Purpose::Notice { is_only_source: risk.is_of_a_last_copy() && has_one_source };
         let repair =
             content.work(term, inventory, route, purpose).ranked(Rank::new(risk, urgency, place as u64));
-        repairs.push(Repair { leavers: leavers.clone(), is_paced: is_paced && !is_linked, ..repair });
+        let lacks_reports = repair.targets.first().is_some_and(|id| !reports_arrivals(&term.state(), id));
+        repairs.push(Repair {
+            leavers: leavers.clone(),
+            is_paced: is_paced && !is_linked,
+            lacks_reports,
+            is_joined: arrival.is_some(),
+            ..repair
+        });
     }
     repairs
+}
+
+/// Whether a host says which copies are on their way to it, and how much of each has arrived.
+pub(super) fn reports_arrivals(state: &State, host: &HostId) -> bool {
+    const ARRIVALS_PROTOCOL: u32 = 16;
+    state.session(host).is_some_and(|it| it.protocol >= ARRIVALS_PROTOCOL)
 }
 
 /// Those of the `hosts` that are fit, or else all.

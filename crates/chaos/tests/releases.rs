@@ -1,0 +1,222 @@
+//! A host is released only on what staying disks have confirmed, whoever is away or silent in that moment.
+
+use std::collections::BTreeSet;
+use std::sync::LazyLock;
+
+use trimtab_chaos::nemesis::{Ailment, Disruption, Files, Node, Order, Testbed};
+use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::Manifest;
+
+const NOTICE_MS: u64 = 25_000;
+const PAIR: [Node; 2] = [0, 1];
+
+static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
+
+fn pool(stable: usize, spot_hosts: usize) -> Scenario {
+    let mut scenario = Scenario { hosts_wanted: 2, spot_hosts, ..Scenario::clean(0) };
+    (scenario.layout.host_count, scenario.layout.copies) = (stable + spot_hosts, 2);
+    (scenario.weather.phase_ms_max, scenario.weather.window_bytes) = (100, 8 << 10);
+    scenario
+}
+
+/// Runs `script` on a job that has saved some steps on the [`PAIR`].
+fn on_a_job(scenario: &Scenario, script: impl FnOnce(&mut Scripted<'_>)) {
+    let settings = ["model.expert_width=128", "save.keep_every=0", "save.rollback_share=0", "eval.every=0"];
+    SIMULATOR.run_script(1, scenario, &settings, |cluster| {
+        cluster.answers_while_computing = true;
+        let others = Vec::from_iter(2..scenario.layout.host_count);
+        cluster.storage_only.extend(&others);
+        cluster.disrupt(&others, Disruption::Kill);
+        others.into_iter().for_each(|host| cluster.revive(host));
+        cluster.wait_until("it saves", |it| it.committed_step() >= Some(6));
+        script(cluster);
+    });
+}
+
+fn pause(cluster: &mut Scripted<'_>) {
+    assert!(cluster.order(Order::Pause, 60_000));
+    cluster.wait(30_000);
+}
+
+fn saved_step(cluster: &Scripted<'_>) -> (FileId, Manifest) {
+    let mut record: serde_json::Value = serde_json::from_slice(&cluster.record("jobs/job").unwrap()).unwrap();
+    let id: FileId = serde_json::from_value(record["saved"]["manifest"].take()).unwrap();
+    let read = |host| File::checked(&id, cluster.files(host).remove(&id.to_string())?);
+    let file = cluster.layout().hosts().find_map(read).expect("no disk has the manifest");
+    (id, Manifest::from_file(&file).unwrap())
+}
+
+/// The files of the saved step of which none of these `hosts` has a good copy.
+fn missing_on(cluster: &Scripted<'_>, hosts: impl IntoIterator<Item = Node>) -> Vec<FileId> {
+    let (disks, (id, manifest)) =
+        (Vec::from_iter(hosts.into_iter().map(|it| cluster.files(it))), saved_step(cluster));
+    let has = |file: &FileId| {
+        disks
+            .iter()
+            .filter_map(|disk| disk.get(&file.to_string()))
+            .any(|it| File::checked(file, it.clone()).is_some())
+    };
+    let manifest = manifest.with_whole_forms(&id, has);
+    manifest.files().chain([&id]).filter(|file| !has(file)).cloned().collect()
+}
+
+fn take_back(cluster: &mut Scripted<'_>, hosts: &[Node]) {
+    assert!(hosts.iter().all(|&host| cluster.take_back(host, NOTICE_MS)));
+}
+
+fn await_exits(cluster: &mut Scripted<'_>, hosts: &[Node]) {
+    cluster.poll_until("they exit", 1, |it| hosts.iter().all(|&host| it.has_exited(host)));
+}
+
+/// Gives the [`PAIR`] links that together carry the saved step in so many seconds.
+fn narrow_links(cluster: &mut Scripted<'_>, seconds: u64) {
+    let bytes: u64 = saved_step(cluster).1.files().map(|file| file.bytes).sum();
+    let link = Ailment::NarrowLink { kbit_per_s: 8 * bytes / 2 / 1000 / seconds };
+    assert!(PAIR.iter().all(|&host| cluster.set_ailing(host, link, true)));
+}
+
+#[test]
+fn partners_wait_for_a_host_that_restarts_even_if_its_notice_came_with_theirs() {
+    for is_together in [false, true] {
+        on_a_job(&pool(3, 0), |cluster| {
+            pause(cluster);
+            take_back(cluster, if is_together { &[0, 1, 2] } else { &[2] });
+            await_exits(cluster, &[2]);
+            take_back(cluster, if is_together { &[] } else { &PAIR });
+            cluster.wait(10_000);
+            cluster.revive(2);
+            await_exits(cluster, &PAIR);
+            assert_eq!(missing_on(cluster, [2]), []);
+        });
+    }
+}
+
+#[test]
+fn spot_hosts_do_not_stand_in_for_stable_ones_that_stand_still() {
+    on_a_job(&pool(3, 2), |cluster| {
+        pause(cluster);
+        cluster.disrupt(&[2], Disruption::Freeze);
+        cluster.wait(5000);
+        take_back(cluster, &PAIR);
+        cluster.wait(10_000);
+        assert_eq!(missing_on(cluster, [3, 4]), [], "they are better than nothing");
+        cluster.revive(2);
+        await_exits(cluster, &PAIR);
+        assert_eq!(missing_on(cluster, [2]), []);
+    });
+}
+
+#[test]
+fn no_step_is_committed_on_leavers_while_a_receiver_is_away_for_a_moment() {
+    on_a_job(&pool(3, 0), |cluster| {
+        cluster.disrupt(&[2], Disruption::Kill);
+        cluster.wait(3000);
+        take_back(cluster, &PAIR);
+        cluster.wait(50);
+        let step = cluster.committed_step();
+        cluster.wait(5000);
+        assert_eq!(cluster.committed_step(), step);
+    });
+}
+
+#[test]
+fn a_host_that_waits_for_an_absent_one_exits_when_its_notice_ends() {
+    on_a_job(&pool(3, 0), |cluster| {
+        cluster.disrupt(&[2], Disruption::Kill);
+        let ends_s = cluster.now_s() + NOTICE_MS as f64 / 1e3;
+        assert!(PAIR.iter().all(|&host| cluster.give_notice(host, NOTICE_MS)));
+        await_exits(cluster, &PAIR);
+        assert!((ends_s..ends_s + 2.0).contains(&cluster.now_s()));
+    });
+}
+
+#[test]
+fn a_pool_whose_hosts_all_leave_with_saved_state_waits_for_nobody() {
+    on_a_job(&pool(2, 0), |cluster| {
+        let began_s = cluster.now_s();
+        take_back(cluster, &PAIR);
+        await_exits(cluster, &PAIR);
+        assert!(cluster.now_s() < began_s + 5.0);
+    });
+}
+
+#[test]
+fn a_host_that_cannot_be_called_delays_no_hand_over() {
+    on_a_job(&pool(4, 1), |cluster| {
+        pause(cluster);
+        let server = cluster.leader();
+        cluster.bar_calls(server, 4);
+        cluster.reset_links(4, &[server]);
+        cluster.wait(2000);
+        narrow_links(cluster, 21);
+        take_back(cluster, &PAIR);
+        await_exits(cluster, &PAIR);
+        assert_eq!(missing_on(cluster, [2, 3]), []);
+    });
+}
+
+#[test]
+fn a_host_whose_disk_cannot_sync_stays_until_its_files_are_elsewhere() {
+    on_a_job(&pool(3, 0), |cluster| {
+        pause(cluster);
+        cluster.disrupt(&PAIR, Disruption::Kill);
+        cluster.restore_without_sync(0);
+        cluster.fail_syncs(0);
+        cluster.set_full(2, true);
+        cluster.revive(0);
+        cluster.wait(30_000);
+        assert!(cluster.give_notice(0, NOTICE_MS));
+        cluster.wait(2 * NOTICE_MS);
+        cluster.set_full(2, false);
+        await_exits(cluster, &[0]);
+        cluster.wait(1000);
+        assert_eq!(missing_on(cluster, [2]), []);
+    });
+}
+
+#[test]
+fn a_drain_moves_the_whole_forms_that_stand_in_for_a_broken_log() {
+    on_a_job(&Scenario { snapshot_every: Some(4), ..pool(4, 0) }, |cluster| {
+        pause(cluster);
+        let gap = saved_step(cluster).1.log.files.pop().unwrap().file.to_string();
+        cluster.recorder().excuse([gap.clone()]);
+        for host in PAIR {
+            let files: Files = cluster.files(host).into_iter().filter(|(name, _)| *name != gap).collect();
+            cluster.replace_files(host, files);
+        }
+        cluster.wait(30_000);
+        assert_eq!(missing_on(cluster, PAIR), []);
+        assert_eq!(cluster.job("job").unwrap().reason.filter(|why| why.contains("lost")), None);
+        narrow_links(cluster, 5);
+        assert!(PAIR.iter().all(|&host| cluster.order(Order::Drain(host), 120_000)));
+        assert_eq!([2, 3].map(|host| missing_on(cluster, [host])), [[], []]);
+    });
+}
+
+#[test]
+fn a_log_that_only_spot_hosts_could_take_gets_a_stable_copy_later() {
+    on_a_job(&pool(3, 2), |cluster| {
+        pause(cluster);
+        let holders = |it: &Scripted<'_>| {
+            let is_log = |name: &String| FileId::parse(name).is_some_and(|it| it.kind == Kind::Log);
+            BTreeSet::from_iter(it.layout().hosts().filter(|&host| it.files(host).keys().any(is_log)))
+        };
+        let write = async |leader: trimtab_coordinator::Leader| {
+            leader.write_log_copy(&"job".parse().unwrap(), "a line".into(), &[]).await;
+            Ok(())
+        };
+        (0..3).for_each(|host| cluster.set_full(host, true));
+        cluster.begin_request(write);
+        cluster.wait_until("spot hosts have it", |it| holders(it).len() == 2);
+        cluster.give_up_request();
+        cluster.wait(30_000);
+        (0..3).for_each(|host| cluster.set_full(host, false));
+        cluster.ask(60_000, async |leader| Ok(leader.take_logs_to_copy())).unwrap();
+        cluster.wait(30_000);
+        let due = cluster.ask(60_000, async |leader| Ok(leader.take_logs_to_copy())).unwrap();
+        assert!(due.contains(&"job".parse().unwrap()));
+        cluster.ask(60_000, write).unwrap();
+        assert!(holders(cluster).first() < Some(&3));
+    });
+}
