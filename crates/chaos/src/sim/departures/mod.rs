@@ -7,6 +7,7 @@
 //! - The hosts that are leaving, or are too new to vote, are never a majority.
 
 mod errands;
+mod notices;
 mod saved;
 
 use std::collections::BTreeSet;
@@ -21,7 +22,8 @@ use trimtab_coordinator::DesiredState;
 
 use self::errands::Errand;
 pub(super) use self::errands::{Errands, run_errands};
-use self::saved::{Archived, Disks, saved_step};
+use self::saved::{Archived, Disks, Extent, saved_step};
+use super::world::World;
 use super::{Outcome, Scenario, Scripted, Simulator};
 use crate::history::{Expected, Promise, Violation, check};
 use crate::nemesis::{Ailment, Disruption, Files, Node, Phase, Testbed, Trigger};
@@ -85,6 +87,14 @@ fn job_id(id: &str) -> JobId {
     id.parse().expect("a valid id")
 }
 
+impl Outcome {
+    fn of_a_script(violations: Vec<Violation>, world: &World) -> Self {
+        let (survivals, late, landed) = Default::default();
+        let (trace_hash, simulated_s) = (world.trace_hash(), world.now_s());
+        Self { survivals, violations, late, landed, trace_hash, simulated_s, saw_a_pipeline: false }
+    }
+}
+
 impl Simulator {
     /// Runs one seed of planned departures. The scenario's own faults are ignored.
     pub fn run_departures(&self, seed: u64, scenario: &Scenario, log: &Targets) -> Outcome {
@@ -111,16 +121,7 @@ impl Simulator {
         violations.extend(verdict.err());
         let expected = Expected { last_step: 1, ..Expected::of(&cluster.job_file(&[]).spec) };
         violations.extend(check(&cluster.recorder().history(), &expected));
-        let (trace_hash, simulated_s) = (world.trace_hash(), world.now_s());
-        Outcome {
-            survivals: Default::default(),
-            violations,
-            late: Vec::new(),
-            landed: Vec::new(),
-            trace_hash,
-            simulated_s,
-            saw_a_pipeline: false,
-        }
+        Outcome::of_a_script(violations, &world)
     }
 
     /// A paused job of another pool, with a kept step.
@@ -253,8 +254,8 @@ impl Departures<'_, '_> {
         let (disks, job, leaving) = (Disks::of(&**self.cluster), self.rng.pick(&self.jobs), self.leaving());
         let mut victims = std::mem::take(&mut self.newcomers);
         if victims.is_empty() || self.rng.one_in(3) {
-            let files =
-                saved_step(&**self.cluster, job.as_str()).map(|it| Vec::from_iter(disks.needed_by(&it)));
+            let files = saved_step(&**self.cluster, job.as_str())
+                .map(|it| Vec::from_iter(disks.needed_for(&it, Extent::Everything)));
             victims = files.map(|files| disks.holders(&self.rng.pick(&files))).unwrap_or_default();
         }
         let mut victims = self.rng.shuffled(victims.into_iter().filter(|host| !leaving.contains(host)));
@@ -325,7 +326,7 @@ impl Departures<'_, '_> {
         let disks = Disks::of(&**self.cluster);
         for manifest in self.jobs.iter().filter_map(|job| saved_step(&**self.cluster, job.as_str())) {
             let is_lost = |file: &FileId| disks.holders(file).iter().all(|host| self.released.contains(host));
-            if let Some(file) = disks.needed_by(&manifest).into_iter().find(is_lost) {
+            if let Some(file) = disks.needed_for(&manifest, Extent::Everything).into_iter().find(is_lost) {
                 return Err(Promise::EnoughCopies.broken(format!(
                     "at {}, no host that stays has {file}, which step {} needs",
                     self.looked_at_s, manifest.step

@@ -12,6 +12,15 @@ use crate::nemesis::{Files, Node, Testbed};
 /// The hosts' disks at one instant.
 pub(super) struct Disks(Vec<Files>);
 
+/// How much of a job is meant.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Extent {
+    /// The manifest and the state of its saved step.
+    State,
+    /// Also its history, and the steps that it keeps.
+    Everything,
+}
+
 /// A job with all its files, as an archive has it.
 pub(super) struct Archived {
     pub submission: Submission,
@@ -38,16 +47,25 @@ impl Disks {
         (0..self.0.len()).filter(|&host| self.0[host].contains_key(&name)).collect()
     }
 
+    /// Those whose copies have the right hash.
+    pub fn good_holders(&self, file: &FileId) -> Vec<Node> {
+        let is_good = |host: &Node| File::checked(file, self.0[*host][&file.to_string()].clone()).is_some();
+        self.holders(file).into_iter().filter(is_good).collect()
+    }
+
     fn read(&self, file: &FileId) -> Option<File> {
         let name = file.to_string();
         self.0.iter().find_map(|disk| File::checked(file, disk.get(&name)?.clone()))
     }
 
-    /// That manifest, all that it names, and the state of the steps that it keeps.
-    pub fn needed_by(&self, newest: &FileId) -> BTreeSet<FileId> {
+    /// That manifest, and what this `extent` of its job needs besides.
+    pub fn needed_for(&self, newest: &FileId, extent: Extent) -> BTreeSet<FileId> {
         let manifest = |id: &FileId| Manifest::from_file(&self.read(id)?).ok();
         let mut files = BTreeSet::from([newest.clone()]);
         let Some(newest) = manifest(newest) else { return files };
+        if extent == Extent::State {
+            return files.into_iter().chain(newest.shard_files().cloned()).collect();
+        }
         files.extend(newest.files().chain(&newest.kept).cloned());
         for kept in newest.kept.iter().filter_map(manifest) {
             files.extend(kept.shard_files().cloned());
