@@ -26,16 +26,30 @@ DEFAULTS = dict(
 )
 
 
+def on_two_ranks(trainer, folder, check):
+    launcher = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node=2"]
+    env = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "TORCHDYNAMO_DISABLE": "1", "PYTHONWARNINGS": "ignore"}
+    command = [*launcher, __file__, check, trainer, folder]
+    done = subprocess.run(command, env=env, capture_output=True, text=True, timeout=900, check=False)
+    return done.returncode == 0 and "all checks passed" in done.stdout, done.stdout + done.stderr
+
+
 @pytest.mark.parametrize("trainer", ["torchtitan", "megatron"])
 def test_an_adapter_on_two_ranks(trainer, tmp_path):
     # The script trains on the reference corpus's sources. Whether an expert fills depends on the text, so it is one that never changes.
     names = ("code", "docs", "dictionary", "german", "japanese", "russian")
     trimtab.prepare(tmp_path / "data", dict.fromkeys(names, ROOT / "LICENSE"), vocab=256)
-    launcher = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node=2"]
-    env = os.environ | {"GLOO_SOCKET_IFNAME": "lo", "TORCHDYNAMO_DISABLE": "1", "PYTHONWARNINGS": "ignore"}
-    command = [*launcher, __file__, trainer, tmp_path / "data"]
-    done = subprocess.run(command, env=env, capture_output=True, text=True, timeout=900, check=False)
-    assert done.returncode == 0 and "all checks passed" in done.stdout, done.stdout + done.stderr
+    has_passed, output = on_two_ranks(trainer, tmp_path / "data", "check_all")
+    assert has_passed, output
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="see docs/known-issues.md")
+@pytest.mark.parametrize("trainer", ["torchtitan", "megatron"])
+def test_a_steered_model_loads_a_stock_checkpoint(trainer, tmp_path):
+    has_passed, output = on_two_ranks(trainer, tmp_path, "a_stock_checkpoint_is_loaded")
+    if not has_passed and "router.steering." in output:
+        raise KeyError("the loader asks for the router's state")
+    assert has_passed, output
 
 
 class Checks:
@@ -90,6 +104,10 @@ class Checks:
         assert found["over_1.05_in_rank"] == 0 and found["dropped"] < 1e-3 and found["rerouted"] > 0
         assert len(set(found["bias_digests"])) == 1
 
+    def a_stock_checkpoint_is_loaded(self):
+        self.build().save(self.keys["data"])
+        self.build("steer").load(self.keys["data"])
+
     def check_all(self):
         self.with_a_frozen_bias_gradients_are_the_stock_ones()
         self.load_is_evened_and_a_run_resumes_to_the_same_bits()
@@ -138,6 +156,12 @@ class Checks:
         _, kept_TE = stock(hidden_SBH.masked_fill(padding_SB[..., None], 1.0), padding_SB)
         assert stock.steering.demand.sum() == 2 * 4 * 40 == kept_TE[~padding_SB.flatten()].sum()
 
+        tight = self.build("steer@1.0").model.decoder.layers[0].mlp.router
+        for lengths in [(17, 33, 50, 61), (5, 9, 3, 20), (63, 64, 64, 64)]:
+            padding_SB = torch.arange(64)[:, None] >= torch.tensor(lengths)
+            _, kept_TE = tight(hidden_SBH.masked_fill(padding_SB[..., None], 1.0), padding_SB)
+            assert kept_TE[~padding_SB.flatten()].sum() == tight.steering.load.clamp(max=32).sum()
+
         # A token's route must not depend on later positions, which Megatron keeps in the first dimension.
         changed_SBH = torch.cat([hidden_SBH[:30], torch.randn(34, 4, 64)])
         before = copy.deepcopy(stock.steering.state_dict())
@@ -161,6 +185,6 @@ class Checks:
 
 if __name__ == "__main__":
     dist.init_process_group("gloo")
-    Checks(*sys.argv[1:]).check_all()
+    getattr(Checks(*sys.argv[2:]), sys.argv[1])()
     print("all checks passed")
     dist.destroy_process_group()

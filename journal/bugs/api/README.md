@@ -85,3 +85,4 @@
 | [A link to the token](a-link-to-the-administrators-token.md) | A user exported the administrator's token from a pool whose folder lay under a data root. |
 | [Every connection](one-user-held-every-connection.md) | One user could hold all connections of a server. |
 | [Two places](one-name-in-two-places.md) | One job file trained on other data, depending on where it was run. |
+| [Zero steps](zero-steps-in-a-folder-and-a-sweep.md) | A job of zero steps blocked its own tuning, and a sweep takes it for one of one step (open). |

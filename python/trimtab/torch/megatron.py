@@ -13,6 +13,7 @@ from typing import Any
 
 import torch
 from megatron.core import parallel_state
+from megatron.core.transformer.moe.moe_utils import get_capacity
 from megatron.core.transformer.moe.router import TopKRouter
 from torch import Tensor, nn
 
@@ -113,12 +114,19 @@ class _AnswerTopK:
         real_BS = None if self._padding_SB is None else ~self._padding_SB.T
         chosen_TK = stock.steering(scores_BSE, real_BS, bias=stock.expert_bias).transpose(0, 1).flatten(0, 1)
         if self._padding_SB is not None and config.moe_expert_capacity_factor is not None:
-            chosen_TK = _deal_out_padding(chosen_TK, self._padding_SB.flatten(), config.num_moe_experts)
+            experts = config.num_moe_experts
+            capacity = get_capacity(chosen_TK.numel(), experts, config.moe_expert_capacity_factor)
+            chosen_TK = _deal_out_padding(chosen_TK, self._padding_SB.flatten(), experts, capacity)
         return ranked_TE.gather(1, chosen_TK), chosen_TK
 
 
-def _deal_out_padding(chosen_TK: Tensor, padding_T: Tensor, experts: int) -> Tensor:
-    """Padding takes up Megatron's capacity, and would all choose alike and push out real tokens."""
-    top_k = chosen_TK.shape[1]
-    dealt_TK = (padding_T.cumsum(0)[:, None] * top_k + torch.arange(top_k, device=chosen_TK.device)) % experts
-    return torch.where(padding_T[:, None], dealt_TK, chosen_TK)
+def _deal_out_padding(chosen_TK: Tensor, padding_T: Tensor, experts: int, capacity: int) -> Tensor:
+    """Padding takes up Megatron's capacity, so it is spread over the room that the real tokens have left."""
+    top_k, padded = chosen_TK.shape[1], padding_T.sum().clamp(min=1)
+    real_TK = (~padding_T)[:, None].expand_as(chosen_TK).long()
+    load_E = chosen_TK.new_zeros(experts).index_add_(0, chosen_TK.flatten().clamp(min=0), real_TK.flatten())
+    ends_E = (capacity - load_E).clamp(min=0).cumsum(0)
+    # A token's turns lie far apart, so that they fall to different experts.
+    turns_TK = (padding_T.cumsum(0) - 1)[:, None] + padded * torch.arange(top_k, device=chosen_TK.device)
+    dealt_TK = torch.searchsorted(ends_E, turns_TK * ends_E[-1] // (padded * top_k), right=True)
+    return torch.where(padding_T[:, None], dealt_TK.clamp(max=experts - 1), chosen_TK)

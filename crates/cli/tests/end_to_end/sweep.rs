@@ -156,3 +156,14 @@ fn a_repeated_sweep_gives_moved_data_to_a_job_that_its_owner_has_changed() {
         assert!(now.contains("/moved") && now.contains("keep_every = 7"), "{now}");
     }
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "it is taken for another member")]
+fn a_sweep_tells_zero_steps_from_one() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let ended = workspace.try_run("sweep job.toml --dir pool --no-wait --vary steps=0,1");
+    assert!(!ended.stderr.contains("sweep.name"), "it is taken for another member");
+    assert_eq!(workspace.run("queue --dir pool").len(), 2, "{ended:?}");
+}
