@@ -261,6 +261,10 @@ fn a_host_that_leaves_right_after_it_has_made_up_for_a_lost_one_was_level() {
             worst_window(&Vec::from_iter(seen_steps(cluster).values()), &expected).unwrap()
         };
         let leaver = busiest(cluster).host;
+        if victim == 1 && leaver == layout.name(0) {
+            // No stable host would be left.
+            return;
+        }
         cluster.disrupt(
             &Vec::from_iter(layout.hosts().filter(|&it| layout.name(it) == leaver)),
             Disruption::Kill,
@@ -269,8 +273,10 @@ fn a_host_that_leaves_right_after_it_has_made_up_for_a_lost_one_was_level() {
         let busiest = busiest(cluster);
         assert!(busiest.host != leaver || busiest.ratio <= 1.3, "{busiest:?}; see docs/known-issues.md");
     };
-    for victim in 1..5 {
-        Simulator::new().unwrap().run_script(0, &scenario, &["min_hosts=4"], |cluster| lose(victim, cluster));
+    for (seed, victim) in (0..8).flat_map(|seed| (1..5).map(move |victim| (seed, victim))) {
+        Simulator::new()
+            .unwrap()
+            .run_script(seed, &scenario, &["min_hosts=4"], |cluster| lose(victim, cluster));
     }
 }
 

@@ -76,3 +76,4 @@
 | [WD3](wd3-a-manifest-of-a-kept-step.md) | A job that was restored at a kept step could not get its manifest back. |
 | [An id](a-fork-takes-the-id-of-a-restore.md) | A fork took the id of a restore that a change of leader had cut short. |
 | [Never archived](a-running-job-was-never-archived.md) | With default keys, a running job was never archived. |
+| [OP1, OP2, RC13](op1-op2-rc13-leftovers-of-a-restore.md) | The leftovers of a failed restore replaced or blocked a later job. |

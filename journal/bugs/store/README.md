@@ -88,3 +88,7 @@
 | [A thawed leader](a-thawed-leader-read-its-successors-revisions.md) | After a rollback of the store, it showed an older step than its successor had. |
 | [No id](a-view-from-before-a-loss-was-found.md) | A leader confirmed a view that it had just found to be old. |
 | [A lost majority](forgetting-a-majority-in-one-command.md) | `drain --forget` with two hosts waited for the first, and never named the second. |
+| [RC4, RC5, TA7 to TA9](rc4-rc5-attempts-outrank-confirmed-revisions.md) | Revisions that one disk took outranked confirmed ones. |
+| [RC10, RC14, TA3](rc10-rc14-attempts-undo-later-orders.md) | An attempt that got 503 undid a later order. |
+| [RC17](rc17-a-deposed-leaders-refusal.md) | A deposed leader said that the pool had gone back. |
+| [G12, G54](g12-g54-a-clone-of-the-store.md) | A clone of the store confirmed orders while the original's leader still answered. |

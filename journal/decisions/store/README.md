@@ -8,3 +8,4 @@
 | [witnessed-records](witnessed-records.md) | Nobody learns of a change until it is on disks that every later leader must hear. |
 | [what-a-pool-confirms](what-a-pool-confirms.md) | Five ways in which a confirmed job could be lost or misreported, and their fixes. |
 | [a-majority-of-hosts](a-majority-of-hosts.md) | A leader confirms and answers only with a majority of the voters that the register names. |
+| [ballots](ballots.md) | Revisions are ordered as in Paxos, and a term shows only what a confirmed one has. |

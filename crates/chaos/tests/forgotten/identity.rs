@@ -1,5 +1,7 @@
 //! A job that has lost its record comes back from its manifests, and one that takes a lost job's id shares no file with it.
 
+use trimtab_checkpoint::files::File;
+
 use super::steps::{assert_rests_whole_at, bring_back, hold_a_pause, pause};
 use super::*;
 
@@ -126,5 +128,37 @@ fn a_submission_under_a_lost_id_that_is_repeated_after_a_loss_of_the_store_makes
         lose(cluster, &[], |_| false);
         assert!(submit(cluster, "job", &["steps=5"]));
         assert_eq!((uid_of_the_id(cluster), shown_ids(cluster)), (Ok(id("job~2")), vec!["job".to_owned()]));
+    });
+}
+
+/// A restore of step 500 under the id `other` stores one file on every host, and is given up while host 4 is away.
+#[test]
+fn the_files_of_a_restore_that_was_given_up_are_never_taken_for_a_later_jobs() {
+    let leftover = File::new(id("other"), 500, 9, Kind::Shard, "weights".into());
+    run(2, &[], |cluster| {
+        let file = leftover.clone();
+        let restore = move |leader: Leader| {
+            let file = file.clone();
+            async move {
+                let _importing = leader.begin_import(&id("other"), 500).await?;
+                leader.import_file(&file, HOSTS).await
+            }
+        };
+        assert!(cluster.ask(LIMIT_MS, restore).is_some());
+        cluster.disrupt(&[4], Disruption::Kill);
+        assert!(cluster.ask(LIMIT_MS, async |leader: Leader| leader.forget(&host_id(4)).await).is_some());
+        cluster.wait(WATCH_MS);
+        assert_eq!(holders(cluster, |file| file == leftover.id()), [4]);
+
+        crash(cluster, Files::new());
+        cluster.expected_hosts = Some(HOSTS - 1);
+        start_all_but(cluster, &[4]);
+        cluster.submit("other", "ada", &[]);
+        cluster.wait_until("it trains", |it| it.job("other").is_some_and(|job| job.saved_step > 3));
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        let status = async |leader: Leader| Ok(leader.status(&leader.uid_of("other")?)?.state);
+        assert_eq!(cluster.ask(LIMIT_MS, status), Some(JobState::Running));
+        assert_eq!(holders(cluster, |file| file == leftover.id()), [0; 0]);
     });
 }

@@ -1,5 +1,6 @@
 //! The store forgets something that a client has been told. The pool may then wait, but may not say anything older.
 
+mod attempts;
 mod identity;
 mod known_issues;
 mod late_findings;

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use trimtab_chaos::rng::Rng;
 
+use super::attempts::{max_hosts, set_max_hosts};
 use super::*;
 
 const JOBS: [&str; 5] = ["job", "second", "third", "fork", "short"];
@@ -70,9 +71,18 @@ struct Clients {
     /// The jobs that were shown as stopped, and that nobody has asked to run since.
     stopped: BTreeSet<JobId>,
     records: BTreeMap<(JobId, u64), String>,
+    /// A fork or a deletion that is not confirmed can leave a job without its files, which is a known issue.
+    neither_forks_nor_deletes: bool,
 }
 
 impl Clients {
+    fn of_the_first_job(cluster: &Scripted<'_>) -> Self {
+        let first =
+            [("job", "Run".into()), ("job's setting", setting(&cluster.job_file(&["save.keep_every=0"])))];
+        let known = first.map(|(key, it)| (key.into(), Known { value: Some(it), ..Known::default() })).into();
+        Self { known, ..Self::default() }
+    }
+
     fn take_in(&mut self, sight: Sight) {
         assert_eq!(sight.losses, [""; 0]);
         for (key, value) in sight.values {
@@ -135,6 +145,9 @@ impl Clients {
     fn order(&mut self, cluster: &mut Scripted<'_>, rng: &mut Rng, is_patient: bool) {
         let (job, user) = (rng.pick(&JOBS), rng.pick(&USERS));
         let is_absent = self.known.get(job).and_then(|it| it.value.as_deref()).is_none_or(|it| it == ABSENT);
+        if self.neither_forks_nor_deletes && is_absent && JOBS[3..].contains(&job) {
+            return self.order(cluster, rng, is_patient);
+        }
         let keep_every = format!("save.keep_every={}", 1000 + rng.index(1_000_000));
         let (mut effects, mut first_effect) = (Vec::new(), None);
         let request: Request = if rng.one_in(6) {
@@ -182,8 +195,8 @@ impl Clients {
             let wish = match rng.index(if job == "job" { 4 } else { 6 }) {
                 0 | 1 => DesiredState::Run,
                 2 | 3 => DesiredState::Pause,
-                4 => DesiredState::Cancel,
-                _ => DesiredState::Delete,
+                5 if !self.neither_forks_nor_deletes => DesiredState::Delete,
+                _ => DesiredState::Cancel,
             };
             self.stopped.retain(|it| *it != id(job) || wish != DesiredState::Run);
             let value = if wish == DesiredState::Delete { ABSENT.into() } else { format!("{wish:?}") };
@@ -266,14 +279,10 @@ fn forget_at_random(seed: u64) {
     (scenario.weather.phase_ms_max, scenario.weather.disk_ms_max) = (900, rng.pick(&[1, 10, 100]));
     (scenario.save_every, scenario.snapshot_every) = (rng.pick(&[1, 1, 2]), rng.pick(&[None, Some(3)]));
     SIMULATOR.run_script(seed, &scenario, &["save.keep_every=0"], |cluster| {
-        let (layout, clients) = (cluster.layout(), &mut Clients::default());
+        let (layout, clients) = (cluster.layout(), &mut Clients::of_the_first_job(cluster));
         let member = layout.store().start;
         cluster.expected_hosts = Some(host_count);
         await_shown(cluster, 1);
-        let first =
-            [("job", "Run".into()), ("job's setting", setting(&cluster.job_file(&["save.keep_every=0"])))];
-        clients.known =
-            first.map(|(key, it)| (key.into(), Known { value: Some(it), ..Known::default() })).into();
         clients.watch(cluster, 5000, false);
         (0..3).for_each(|_| clients.order(cluster, rng, true));
         let mut stores = vec![Files::new()];
@@ -376,6 +385,64 @@ fn forget_at_random(seed: u64) {
     });
 }
 
+/// Three times most disks fill up, orders are tried and servers restart. Then the store is lost or goes back, and a host with room is away.
+fn fill_at_random(seed: u64) {
+    let rng = &mut Rng::new(seed, "full");
+    let (stable, spot_hosts) = (rng.pick(&[3, 3, 4, 5]), rng.pick(&[0, 0, 2]));
+    let host_count = stable + spot_hosts;
+    let mut scenario = Scenario { hosts_wanted: 2, spot_hosts, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count, server_count: 2, racks: host_count, copies: 2, ..scenario.layout };
+    (scenario.weather.phase_ms_max, scenario.weather.disk_ms_max) = (1800, rng.pick(&[1, 10, 100]));
+    scenario.save_every = rng.pick(&[1, 1, 3]);
+    SIMULATOR.run_script(seed, &scenario, &["save.keep_every=0"], |cluster| {
+        let (layout, clients) = (cluster.layout(), &mut Clients::of_the_first_job(cluster));
+        cluster.expected_hosts = Some(stable);
+        await_shown(cluster, 1);
+        clients.neither_forks_nor_deletes = true;
+        while clients.newest.is_empty() {
+            clients.watch(cluster, 20_000, true);
+        }
+        (0..2).for_each(|_| clients.order(cluster, rng, true));
+        let (servers, mut stores) = (Vec::from_iter(layout.servers()), Vec::new());
+        for round in 0..3 {
+            let mut full = rng.shuffled(Vec::from_iter(0..stable));
+            let mut away = vec![full.pop().unwrap()];
+            full.iter().for_each(|&host| cluster.set_full(host, true));
+            for _ in 0..rng.index(7) {
+                stores.push(store(cluster));
+                if rng.one_in(2) {
+                    clients.order(cluster, rng, false);
+                }
+                cluster.disrupt(&servers, Disruption::Kill);
+                start_all_but(cluster, &[]);
+                clients.watch(cluster, rng.within(4000..=8000), false);
+            }
+            clients.order(cluster, rng, false);
+            stores.push(store(cluster));
+            away.extend((stable..host_count).filter(|_| !rng.one_in(3)));
+            cluster.disrupt(&[&servers[..], &away].concat(), Disruption::Kill);
+            let older = if rng.one_in(2) { Files::new() } else { stores[rng.index(stores.len())].clone() };
+            cluster.replace_files(layout.store().start, older);
+            full.iter().for_each(|&host| cluster.set_full(host, false));
+            start_all_but(cluster, &away);
+            let is_limited = cluster.ask(15_000, move |leader| set_max_hosts(leader, round + 1)).is_some();
+            for _ in 0..rng.index(3) {
+                clients.order(cluster, rng, true);
+                clients.watch(cluster, rng.within(0..=8000), true);
+            }
+            if rng.one_in(3) {
+                // To a revision that was only attempted.
+                crash(cluster, stores[rng.index(stores.len())].clone());
+            }
+            start_all_but(cluster, &[]);
+            clients.watch(cluster, 15_000, false);
+            let limit = cluster.ask(LIMIT_MS, max_hosts).expect("every host is here");
+            assert!(!is_limited || limit == Some(round + 1), "the limit of round {round} is {limit:?}");
+        }
+        clients.audit(cluster);
+    });
+}
+
 /// One host, or the leader with a host or a rack, or the store with a host.
 fn lose_at_random(seed: u64) {
     let rng = &mut Rng::new(seed, "common");
@@ -444,6 +511,11 @@ fn run_seeds(usual: &str, run: impl Fn(u64) + Sync) {
 #[test]
 fn no_answer_goes_back_whatever_was_ordered_and_whichever_processes_live_on() {
     run_seeds("0..8", forget_at_random);
+}
+
+#[test]
+fn no_answer_goes_back_after_full_disks_restarts_and_a_lost_store() {
+    run_seeds("0..8", fill_at_random);
 }
 
 #[test]

@@ -51,7 +51,7 @@ impl Acknowledged {
         let id = file.id();
         let is_newer = |old: &FileId| (id.generation, id.step) >= (old.generation, old.step);
         match id.kind {
-            Kind::Register if self.revision.as_ref().is_none_or(|old| is_newer(old.id())) => {
+            Kind::Register if self.revision.as_ref().is_none_or(|old| id.step >= old.id().step) => {
                 self.revision = Some(file.clone())
             }
             Kind::Commit if self.commits.get(&id.job).is_none_or(is_newer) => {

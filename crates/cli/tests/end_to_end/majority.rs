@@ -1,6 +1,7 @@
 //! A server that the hosts have left answers nothing, and neither does one that is behind its client.
 
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 
 use trimtab_pool::{Client, ClientConfig};
 
@@ -102,6 +103,25 @@ fn a_second_store_confirms_nothing_while_the_first_still_counts_a_restarted_host
         let ask_new = || Some(status_of(&api, "GET", "/v1/jobs", token, "")).filter(|&it| it != 503);
         assert_eq!(wait_for("an answer", ask_new), status);
     }
+}
+
+#[test]
+fn a_server_that_cannot_tell_whether_it_still_leads_does_not_say_that_the_pool_has_gone_back() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --store etcd --no-restart");
+    let (pool, server) = (workspace.listing("pool"), workspace.process("pool", "s0"));
+    let is_refused = || {
+        let (mut stream, mut answer) = (TcpStream::connect(&server.address).unwrap(), String::new());
+        let headers = format!("Authorization: Bearer {}\r\nTrimtab-Revision: {}", pool.token, 1_u64 << 50);
+        write!(stream, "GET /v1/sequencer HTTP/1.0\r\n{headers}\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer.contains("has gone back")
+    };
+    wait_until("the leader's refusal", is_refused);
+    let members = Vec::from_iter(pool.processes.iter().filter(|it| it.role == "etcd"));
+    assert!(!members.is_empty());
+    members.iter().for_each(|member| member.kill());
+    assert!(!is_refused());
 }
 
 #[test]

@@ -4,8 +4,8 @@
 //! - The job's record is created only once an inventory, taken after the last file was written, shows that every file has
 //!   all its copies on hosts that are not draining and have no notice.
 //! - No host that has a file of an import is drained while that import runs.
-//! - No job begins under an id while the disks may have files of an import whose names would prove later steps of it. So
-//!   only one import at a time has an id.
+//! - No job begins under a uid while any disk may have files of an import whose names would prove later steps of it. So
+//!   only one import at a time has an id, and a restore that is given up spends its uid.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{File, FileId, disk_margin};
 use trimtab_checkpoint::saved::{Manifest, proven_step};
 
-use crate::api::leader::Leader;
+use crate::api::leader::{Leader, too_few_disks};
 use crate::api::sequencer::Subject;
 use crate::api::view::JobView;
 use crate::cause::{NAMED_HOSTS_MAX, name_some};
@@ -62,6 +62,11 @@ impl Leader {
     /// Lets an import that has begun go on with `step`.
     pub async fn note_import(&self, id: &JobId, step: u64) -> Result<(), LeaderError> {
         self.check_may_change(id)?;
+        if self.term.state().register.is_abandoned(id) {
+            return Err(LeaderError::Unavailable(format!(
+                "an earlier restore has just given up the id {id}; ask again"
+            )));
+        }
         // Existing files may be newer than the archive's, and the sweep could not tell them from imported
         // ones.
         let has_no_files = self.term.inventory(Some(id)).await.jobs.is_empty();
@@ -72,7 +77,8 @@ impl Leader {
             }
             self.term.handle(Event::Register(Change::ImportBegins(id, step)));
         }
-        register::publish(&self.term).await?;
+        // Files that no confirmed revision knows of would be swept by nobody.
+        register::publish_surely(&self.term).await?.then_some(()).ok_or_else(too_few_disks)?;
         // A submission may have been on its way to the store. Any later one waits for this import.
         records::settle(&self.term, id).await;
         if !self.is_unused(id) {

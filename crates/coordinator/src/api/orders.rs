@@ -396,12 +396,13 @@ impl Leader {
             });
             let next = next.map_err(|error| refusal = Some(error)).ok()?;
             let is_waiting = self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed());
-            // An order that changes nothing must still outrank any earlier one that turns up later. That may be on an absent
-            // host's disk, or an earlier leader's swap that is still on its way to the store.
-            let may_be_swapped = record.is_some_and(|record| record.term_id != self.term.id);
-            let may_be_outranked =
-                may_be_swapped || !is_waiting && self.term.state().register.may_lack_an_unconfirmed_order();
-            let mut next = next.or_else(|| record.filter(|_| may_be_outranked)?.with_order_repeated())?;
+            // An order that changes nothing must still outrank any of an earlier term that turns up later. That may be on the
+            // disk of a host that this leader has never heard of, or be a swap that is still on its way to the store.
+            let may_be_outranked = |record: &&JobRecord| {
+                record.term_id != self.term.id
+                    || !self.term.state().register.is_own(record.submission.revision)
+            };
+            let mut next = next.or_else(|| record.filter(may_be_outranked)?.with_order_repeated())?;
             let is_deletion = next.submission.desired_state == DesiredState::Delete;
             let must_wait = if is_deletion { self.lacks_a_second_disk() } else { is_waiting || !is_writable };
             if must_wait {
@@ -416,8 +417,10 @@ impl Leader {
             }
             // A job that is submitted again after it was lost must not give way to an order from before.
             let listed = self.term.state().register.listed_jobs().order(id).map_or(0, |order| order.0);
-            (next.submission.version, next.submission.revision) =
-                (next.submission.version.max(listed + 1), revision);
+            (next.submission.version, next.submission.revision) = (
+                next.submission.version.max(listed + 1),
+                record.map_or(0, |it| it.submission.revision).max(revision),
+            );
             Some(next)
         };
         records::update_on_request(&self.term, id, change).await?;

@@ -166,7 +166,8 @@ pub(super) async fn restore(
     }
     let options =
         (step, &asked.index, skips_damaged, asked.submission.as_ref().map(|it| it.job.fingerprint()));
-    let what = format!("restore {} as {} with {options:?}", asked.archived, asked.id);
+    // A restore that fails spends its uid, and its client must still get that failure.
+    let what = format!("restore {} as {} with {options:?}", asked.archived, asked.id.first());
     let restorer = server.clone();
     let work = async move {
         let admit = |job: &mut _| admit_restored(&restorer.data_roots, &leader, job);

@@ -43,8 +43,7 @@ pub(crate) async fn to_the_leader(
         }
         _ => {
             let leader = server.leader()?;
-            // A deposed leader's sequencer does no harm, since no other takes it.
-            let needs_confirming = request.uri().path() != sequencer::PATH;
+            let is_for_a_sequencer = request.uri().path() == sequencer::PATH;
             // An administrator needs these to get the majority back. Their answers say that they may be stale.
             let needs_majority =
                 !["/v1/hosts", "/v1/authority"].iter().any(|it| request.uri().path().starts_with(it));
@@ -55,7 +54,8 @@ pub(crate) async fn to_the_leader(
             };
             response.headers_mut().insert(REVISION_HEADER, leader.revision().into());
             // Errors are confirmed too, because "no such job" from a deposed leader may be wrong.
-            if needs_confirming {
+            // Its sequencer does no harm, since no other leader takes it.
+            if !(is_for_a_sequencer && response.status().is_success()) {
                 leader.confirm_together().await?;
                 if needs_majority {
                     leader.check_majority()?;

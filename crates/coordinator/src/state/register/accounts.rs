@@ -1,8 +1,9 @@
 //! The users of the pool and the hashes of their tokens.
 //!
 //! Invariants:
-//! - Tokens are only added and revoked, and a revocation is never undone. Two copies therefore merge in any order, and an old
-//!   copy cannot bring a token back.
+//! - A revocation is never undone, and counts in whichever revision it is found.
+//! - Of the revisions with one origin, only the newest has the tokens in force. An earlier one may have a token that was never confirmed, and that no
+//!   later revocation of its user could name.
 //! - A revision leaves out the revocations that its checkpoint has. In case that file is lost, no earlier revision then adds a token.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,11 @@ pub(crate) struct Accounts(BTreeMap<String, Option<Account>>);
 impl Accounts {
     pub fn find(&self, token_hash: blake3::Hash) -> Option<&Account> {
         self.0.get(token_hash.to_hex().as_str())?.as_ref()
+    }
+
+    /// Whether it is in force or revoked.
+    pub fn has(&self, token_hash: blake3::Hash) -> bool {
+        self.0.contains_key(token_hash.to_hex().as_str())
     }
 
     /// Of the tokens that are in force.

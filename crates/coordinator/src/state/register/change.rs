@@ -9,8 +9,9 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 use crate::policy::LimitsChange;
-use crate::record::JobRecord;
+use crate::record::{DesiredState, JobRecord};
 use crate::state::register::accounts::REVOCATIONS_PER_CHECKPOINT;
+use crate::state::register::ballot::Ballot;
 use crate::state::register::drains::DrainOrder;
 use crate::state::register::job_list::{CHANGES_PER_CHECKPOINT, Checkpoint};
 use crate::state::register::revision::Revision;
@@ -66,7 +67,7 @@ pub(crate) enum Change<'a> {
     ImportsEnd(&'a Inventory),
     /// A disk had a submission which the store lacked. That proves a loss even if no revision shows one.
     SubmissionFound,
-    /// This submission is of another job than the record with its id, and is not to be taken up.
+    /// This submission is of another job than the record with its id, or was given up, and is not to be taken up.
     ForeignSubmission(&'a FileId),
     /// A disk had this order.
     DrainOrderRead(&'a FileId, DrainOrder),
@@ -78,6 +79,10 @@ pub(crate) enum Change<'a> {
     Examined(&'a Inventory),
     /// This term has written a revision to the store.
     Stored(&'a FileId, Box<Revision>),
+    /// The disks show that an earlier term has confirmed this one.
+    FoundConfirmed(Box<Revision>),
+    /// A majority has taken the head, which asks for a ballot.
+    Promised,
     /// A disk had this checkpoint of the list of jobs.
     CheckpointRead(Arc<Checkpoint>),
     /// Most hosts have this one, so that the next revision can name it.
@@ -202,11 +207,17 @@ impl State {
                 register.imports.insert(job.clone());
             }
             Change::ImportsEnd(inventory) => {
-                register.imports.retain(|id| {
-                    let has_ended = jobs.contains_key(id)
-                        || inventory.files(id).any(|file| file.kind == Kind::Submission);
-                    !has_ended && (inventory.jobs.contains_key(id) || inventory.hosts.len() < hosts.len())
-                });
+                for id in register.imports.clone() {
+                    let has_a_job = jobs.contains_key(&id) || !register.is_unfinished_import(&id);
+                    let is_swept = !inventory.jobs.contains_key(&id) && inventory.hosts.len() >= hosts.len();
+                    if has_a_job || is_swept {
+                        register.imports.remove(&id);
+                    }
+                    // The pool knows neither its forgotten hosts nor their backups. The files of a fork prove no step.
+                    if !has_a_job && is_swept && register.imported_step(&id) > 0 {
+                        register.abandoned.insert(id);
+                    }
+                }
                 register.import_steps.retain(|id, _| register.imports.contains(id));
             }
             Change::SubmissionFound if register.is_rewound => {}
@@ -240,6 +251,9 @@ impl State {
                     register.set_head(*revision);
                 }
             }
+            Change::FoundConfirmed(_) if register.has_published() => {}
+            Change::FoundConfirmed(revision) => register.confirmed = Some(*revision),
+            Change::Promised => register.ballot = Ballot::promised_by(register.head.rank()),
             Change::CheckpointRead(checkpoint) => {
                 if register.unread_checkpoint() == Some(checkpoint.file.id()) {
                     register.accounts.add_revocations(&checkpoint.revocations);
@@ -251,18 +265,21 @@ impl State {
                 register.next_checkpoint = Some(checkpoint).filter(|_| register.is_settled())
             }
             Change::Published { news, was_written } => {
+                let (rival_answers_until, register) = (self.rival_answers_until(), &mut self.register);
                 (register.news_spread, register.is_spread) = (news, register.is_spread || was_written);
                 if was_written {
+                    register.ballot = Ballot::promised_by(register.head.rank());
                     let mut sets = register.head.voters();
                     register.next_leaders_voters.clone_from(&sets);
                     // A change of the voters is complete only with the next revision.
                     register.news += u64::from(sets.len() > 1);
                     register.voters = Vec::from_iter(sets.pop());
                     register.one_of_two_will_do = register.head.one_of_two_will_do;
-                    register.may_have_rival = false;
+                    (register.may_have_rival, register.rival_answered_until) = (false, rival_answers_until);
                     register.safe_number = register.head.number;
+                    register.first_confirmed.get_or_insert(register.head.number);
                     register.safe_runs.clone_from(&register.head.running);
-                    register.safe_accounts = Some(register.head.accounts.clone());
+                    register.confirmed = Some(register.head.clone());
                     register.safe_sharing.clone_from(&register.head.sharing);
                 }
             }
@@ -376,7 +393,6 @@ impl State {
             let listed = BTreeSet::from_iter(self.register.head.hosts());
             self.register.news += u64::from(!pool.hosts.is_subset(&listed));
         }
-        self.register.has_heard_every_host |= self.register.has_quorum && pool.absent.is_empty();
         // Also for a job that has no record yet, since its witnesses will look whole by the time that it has one.
         let is_unconfirmed = |id: &&JobId| self.jobs.get(id).is_none_or(|entry| !entry.live.is_current);
         for id in Vec::from_iter(self.register.runs.keys().filter(is_unconfirmed).cloned()) {
@@ -393,14 +409,19 @@ impl State {
         self.register.unclaimed = unclaimed.cloned().collect();
         let has_ended_a_doubt = self.register.end_doubts(&pool);
         let rest_is_listed = self.register.head.resting == Some(self.register.hash_of_resting(&pool.records));
+        let confirmed =
+            if current.is_empty() { BTreeSet::new() } else { self.register.confirmed_at_rest(&pool.records) };
         let absent = BTreeSet::from_iter(pool.absent.into_iter().cloned());
         for id in &current {
             // The last leader may have died before it had witnessed its last change, and the head may be in the store alone.
             let submission = &self.jobs[id].record.submission;
             let copies = inventory.holders(submission.to_file(id).id()).intact.len() + absent.len();
-            let is_unwitnessed = self.register.runs.contains_key(id)
-                || !rest_is_listed
-                || copies < copies_needed(self.hosts.len(), submission);
+            // The register alone keeps a deletion, and nothing can follow one.
+            let is_unwitnessed = !confirmed.contains(id)
+                || submission.desired_state != DesiredState::Delete
+                    && (self.register.runs.contains_key(id)
+                        || !rest_is_listed
+                        || copies < copies_needed(self.hosts.len(), submission));
             self.job(id).live.is_current = true;
             self.job(id).live.is_unwitnessed = is_unwitnessed;
             self.put_off_fence(id, was_rewound);

@@ -7,6 +7,7 @@
 //! Invariants:
 //! - A job counts as lost for exactly as long as the pool has no record of it that reaches its listed step.
 //! - No client learns that a job has saved a step, or where it has stopped, before a revision lists that.
+//! - The uid of a restore that was given up is listed for good, as that of a job which was deleted before its first order.
 //! - A job's listed order never goes back, and nor does the generation that saved its listed step.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -155,6 +156,21 @@ impl JobList {
         present.retain(|_, job| was_deleted(job));
         present.extend(records.iter().map(list));
         Self { present, lost }
+    }
+
+    /// Adds the uids of restores that were given up.
+    pub fn with_abandoned(mut self, uids: &BTreeSet<JobId>) -> Self {
+        for uid in uids {
+            let order = Some((0, DesiredState::Delete));
+            let (name, saved_step, manifest, user, lost_generation) = Default::default();
+            let job = ListedJob { name, saved_step, manifest, order, generation: 1, user, lost_generation };
+            self.present.entry(uid.clone()).or_insert(job);
+        }
+        self
+    }
+
+    pub fn is_abandoned(&self, uid: &JobId) -> bool {
+        self.order(uid) == Some(&(0, DesiredState::Delete))
     }
 
     /// The jobs that are listed otherwise than in `earlier`.

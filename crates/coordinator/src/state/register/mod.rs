@@ -5,20 +5,21 @@
 //! which is written to the store and then to every connected stable host, so a later revision on any host proves that the store has
 //! lost changes. A new leader answers nothing until most [`voters`] have reported their revisions. If none is later, the
 //! store is current. Otherwise the leader first rebuilds the job records from the disks. Running jobs are checked one by one,
-//! by asking their witnesses. No timeout takes the place of an answer.
+//! by asking their witnesses. No timeout takes the place of an answer. [`ballot`] says why the latest revision has all that was confirmed.
 //!
 //! docs/internals/recovery.md states the fault model, under "Losing the metadata store".
 //!
 //! Others change its state only through [`Change`]. `staleness` makes the decisions, and `tasks::register` does the I/O.
 
 pub(crate) mod accounts;
+pub(crate) mod ballot;
 mod change;
 pub(crate) mod drains;
 pub(crate) mod job_list;
 pub(crate) mod quarantine;
 mod racks;
 pub(crate) mod revision;
-mod run;
+pub(crate) mod run;
 pub(crate) mod sharing;
 mod staleness;
 mod voters;
@@ -28,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_checkpoint::saved::proven_step;
@@ -38,17 +40,18 @@ pub(crate) use self::change::Change;
 pub(crate) use self::quarantine::CachedSuspects;
 pub(crate) use self::quarantine::Sanction;
 pub(crate) use self::revision::register_id;
+pub(crate) use self::voters::Voters;
 use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord};
 use crate::state::State;
 use crate::state::register::accounts::Accounts;
+use crate::state::register::ballot::Ballot;
 use crate::state::register::drains::DrainOrder;
 use crate::state::register::job_list::{Checkpoint, JobList, step_to_list};
 use crate::state::register::quarantine::Quarantine;
 use crate::state::register::revision::Revision;
 use crate::state::register::run::{Doubt, Run};
 use crate::state::register::sharing::Sharing;
-use crate::state::register::voters::Voters;
 
 /// What this process has seen of the register, whether or not it was the leader then.
 pub(crate) type Memory = Arc<Mutex<Remembered>>;
@@ -68,6 +71,8 @@ type JobRecords<'a> = BTreeMap<&'a JobId, &'a JobRecord>;
 pub(crate) struct Register {
     /// The newest known revision.
     pub head: Revision,
+    /// It is chosen when the term gets its quorum.
+    pub ballot: Ballot,
     /// The last of the newest revision that this term has confirmed, or until then all of the one that it began with.
     voters: Vec<Voters>,
     /// All of that revision, since the next leader cannot tell whether a change of them was confirmed.
@@ -89,32 +94,37 @@ pub(crate) struct Register {
     /// The records that are in the store, and wait for a revision before they are shown.
     proposed: BTreeMap<JobId, JobRecord>,
     accounts: Accounts,
-    /// Those of the newest revision that this term knows to be on enough disks.
-    pub safe_accounts: Option<Accounts>,
     /// What the next revision will say about sharing the pool, and what the newest safe one says.
     pub sharing: Sharing,
     pub safe_sharing: Sharing,
     quarantine: Quarantine,
     imports: BTreeSet<JobId>,
     import_steps: BTreeMap<JobId, u64>,
+    /// The restores that this term has given up, until the head lists them.
+    abandoned: BTreeSet<JobId>,
     /// Whether enough hosts have reported to be sure that `head` is the newest revision.
     pub has_quorum: bool,
     /// Whether the store has lost changes, and the records of the jobs at rest may not be rebuilt yet.
     pub is_rewound: bool,
-    /// Whether the store that this one replaces may still have a leader. A confirmed revision ends that.
+    /// Whether another store, which this one replaces or is a clone of, may still have a leader. A confirmed revision ends that.
     pub may_have_rival: bool,
-    /// Whether this term has caught up with every known host at once.
-    has_heard_every_host: bool,
+    /// Until when that leader could still count the hosts which confirmed it.
+    rival_answered_until: Option<Instant>,
+    /// The newest that is known to be confirmed. Until this term has confirmed one, it is an earlier term's, and a later one may
+    /// have been confirmed too. Only what both it and the head say may then be shown, since the head may be a mere attempt.
+    confirmed: Option<Revision>,
+    /// The first revision that this term has confirmed since it last adopted one.
+    first_confirmed: Option<u64>,
     /// The number of lapses of the lease after which the hosts have confirmed that no other server led.
     pub cleared_lapses: u64,
     /// How often this term has found that the store had lost changes.
     pub losses_found: u64,
-    /// Whether `head` is known to be on the hosts' disks.
+    /// Whether this term has confirmed `head`.
     pub is_spread: bool,
     /// The known hosts that this term has found without any revision, and which have thus lost their disks.
     emptied: BTreeSet<HostId>,
-    /// The latest step of each job in the revisions that did not come from the store. One of those can have a lower
-    /// number than the head and still know more, if the numbers began again when the store was lost.
+    /// The latest step of each job in the revisions that have another origin than the head, or its number and other content.
+    /// Any other earlier revision knows more than the head only if it was never confirmed.
     heard: JobList,
     /// Counts the changes of records and of voters that clients must not see before a revision lists them.
     pub news: u64,
@@ -128,7 +138,7 @@ pub(crate) struct Register {
     drain_orders: BTreeMap<HostId, DrainOrder>,
     /// The spot hosts that a revision of another term lists as draining, and the Unix time at which each went.
     inherited_spot_drains: BTreeMap<HostId, Option<u64>>,
-    /// The submissions on the disks that are of another job than the record with their id.
+    /// The submissions on the disks that are of another job than the record with their id, or were given up.
     foreign_submissions: BTreeSet<FileId>,
     /// For each job, the manifest of a step that was lost, and of which every file has been found again.
     found_again: BTreeMap<JobId, FileId>,
@@ -166,19 +176,71 @@ impl Register {
             .map_or_else(|| self.accounts.clone(), |it| self.accounts.without(&it.revocations))
     }
 
+    /// Those of the newest revision that is known to be confirmed.
     pub fn safe_accounts(&self) -> Option<&Accounts> {
-        self.safe_accounts.as_ref()
+        self.confirmed.as_ref().map(|it| &it.accounts)
+    }
+
+    pub fn confirmed(&self) -> Option<&Revision> {
+        self.confirmed.as_ref()
+    }
+
+    /// Whether this term has confirmed a revision since it last adopted one.
+    pub fn has_published(&self) -> bool {
+        self.first_confirmed.is_some()
+    }
+
+    /// Whether [`Self::safe_accounts`] and `safe_sharing` are both confirmed, and no later ones can have been.
+    pub fn has_confirmed_users(&self) -> bool {
+        let is_as_head = |it: &Revision| it.accounts == self.head.accounts && it.sharing == self.safe_sharing;
+        self.has_published() || self.confirmed.as_ref().is_some_and(is_as_head)
+    }
+
+    /// The jobs at rest that a confirmed revision has as they are in `records`.
+    fn confirmed_at_rest(&self, records: &JobRecords<'_>) -> BTreeSet<JobId> {
+        let Some(confirmed) = &self.confirmed else { return BTreeSet::new() };
+        let has_all = confirmed.resting == Some(self.hash_of_resting(records));
+        let checkpoint =
+            self.checkpoint.as_ref().filter(|it| Some(it.file.id()) == confirmed.checkpoint.as_ref());
+        let listed = checkpoint.map(|it| it.jobs.clone()).unwrap_or_default().with_changes(&confirmed.jobs);
+        let is_confirmed = |(id, record): &(&&JobId, &&JobRecord)| {
+            let is_listed = listed.present_step(id) == Some(record.saved_step())
+                && listed.order(id).is_some_and(|(version, _)| *version == record.submission.version);
+            (has_all || is_listed)
+                && !confirmed.running.contains_key(*id)
+                && self.has_confirmed_reservation(id)
+        };
+        records.iter().filter(is_confirmed).map(|(id, _)| JobId::clone(id)).collect()
+    }
+
+    /// Whether a confirmed revision has the reservation with which the job is shown.
+    pub fn has_confirmed_reservation(&self, id: &JobId) -> bool {
+        self.confirmed
+            .as_ref()
+            .is_some_and(|it| it.sharing.reserved_hosts(id) == self.safe_sharing.reserved_hosts(id))
     }
 
     /// Whether the disks have steps under this id that are all that is left of a job.
     pub fn is_unclaimed(&self, id: &JobId) -> bool {
-        self.unclaimed.contains(id) && !self.imports.contains(id)
+        self.unclaimed.contains(id) && !self.imports.contains(id) && !self.is_abandoned(id)
+    }
+
+    /// Whether a restore under this uid was given up. No job will have it, and any disk may still turn up with its files.
+    pub fn is_abandoned(&self, uid: &JobId) -> bool {
+        self.abandoned.contains(uid) || self.listed.is_abandoned(uid)
+    }
+
+    /// Whether an import has written the files with this uid, and its job was never confirmed. Even a submission among them
+    /// makes no job, since the other files may have been swept away.
+    pub fn is_unfinished_import(&self, uid: &JobId) -> bool {
+        self.imports.contains(uid) && self.listed.present_step(uid).is_none() || self.is_abandoned(uid)
     }
 
     /// Whether a job has had this uid, and may have written files of a step. A job that was lost before that gives its uid
     /// to the retry of its request, which so never makes a second job.
     pub fn has_used(&self, uid: &JobId) -> bool {
-        !self.imports.contains(uid) && (self.unclaimed.contains(uid) || self.listed.has_begun(uid))
+        let has_begun = self.unclaimed.contains(uid) || self.listed.has_begun(uid);
+        has_begun && !self.imports.contains(uid) || self.is_abandoned(uid)
     }
 
     /// The listed uids that follow the first with the id of `uid`.
@@ -186,7 +248,7 @@ impl Register {
         self.unclaimed.range(uid.successors_of_first()).chain(self.listed.successors(uid))
     }
 
-    /// Whether this submission is of another job than the record with its id.
+    /// Whether this submission is of another job than the record with its id, or was given up.
     pub fn is_foreign(&self, submission: &FileId) -> bool {
         self.foreign_submissions.contains(submission)
     }
@@ -224,9 +286,9 @@ impl Register {
         self.has_quorum && !self.is_rewound
     }
 
-    /// Whether an absent host may have an order that an earlier leader never confirmed, and that the store has lost.
-    pub fn may_lack_an_unconfirmed_order(&self) -> bool {
-        !self.has_heard_every_host
+    /// Whether the revision with this `number` is of this term, and outranks all that earlier terms have attempted.
+    pub fn is_own(&self, number: u64) -> bool {
+        self.first_confirmed.is_some_and(|first| (first..=self.head.number).contains(&number))
     }
 
     /// Whether the newest revision may name this host.
@@ -370,9 +432,10 @@ impl Register {
         self.read.insert(revision.to_file().id().clone());
         (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
         let any_step = || revision.imports.iter().map(|id| (id.clone(), u64::MAX)).collect();
+        self.abandoned.clear();
         self.import_steps = revision.import_steps.clone().unwrap_or_else(any_step);
-        (self.has_quorum, self.safe_accounts, self.next_checkpoint) = (false, None, None);
-        (self.voters, self.one_of_two_will_do) = (revision.voters(), false);
+        (self.has_quorum, self.confirmed, self.next_checkpoint) = (false, None, None);
+        (self.voters, self.one_of_two_will_do, self.first_confirmed) = (revision.voters(), false, None);
         self.next_leaders_voters.clone_from(&self.voters);
         self.sharing.clone_from(&revision.sharing);
         self.safe_sharing.clone_from(&revision.sharing);
@@ -390,6 +453,7 @@ impl Register {
     fn list_jobs(&mut self) {
         let earlier = self.checkpoint.as_ref().map(|it| it.jobs.clone()).unwrap_or_default();
         self.listed = earlier.with_changes(&self.head.jobs);
+        self.abandoned.retain(|uid| self.listed.present_step(uid).is_none());
     }
 
     /// The checkpoint that the head names, until it has been read.
@@ -399,13 +463,21 @@ impl Register {
 
     fn next_list(&self, records: &JobRecords<'_>) -> JobList {
         // Records that may be out of date must not replace the list by which they are rebuilt.
-        if self.is_rewound { self.listed.clone() } else { self.listed.next(records, &self.runs, &self.heard) }
+        let list = if self.is_rewound {
+            self.listed.clone()
+        } else {
+            self.listed.next(records, &self.runs, &self.heard)
+        };
+        list.with_abandoned(&self.abandoned)
     }
 
     /// Takes in a revision from a disk or from this process's memory.
     fn learn_from(&mut self, revision: Revision) -> Finding {
+        let is_fork = revision.rank() == self.head.rank() && revision.rank().can_be_confirmed();
+        if is_fork || self.is_of_another_origin(&revision) {
+            self.heard.merge(&revision.jobs);
+        }
         self.merge(&revision);
-        self.heard.merge(&revision.jobs);
         if planted(Bug::TrustsAnOldStore) || revision.number < self.head.number || revision == self.head {
             return Finding::Consistent;
         }
@@ -423,13 +495,18 @@ impl Register {
         Finding::Behind
     }
 
+    fn is_of_another_origin(&self, revision: &Revision) -> bool {
+        self.head.number > 0 && revision.origin != self.head.origin
+    }
+
     /// Takes in the parts that only grow. Any revision may add to those, however old it is, but see [`accounts`].
     fn merge(&mut self, revision: &Revision) {
-        let is_later = revision.number > self.head.number;
-        if is_later && revision.lacks_revocations {
+        let (is_later, is_foreign) =
+            (revision.number > self.head.number, self.is_of_another_origin(revision));
+        if is_later && (!is_foreign || revision.lacks_revocations) {
             self.accounts.limit_to(&revision.accounts);
         }
-        if is_later || !self.head.lacks_revocations {
+        if is_later || is_foreign && !self.head.lacks_revocations {
             self.accounts.merge(&revision.accounts);
         } else {
             self.accounts.add_revocations(revision.accounts.revocations());
@@ -458,6 +535,7 @@ impl Register {
         let checkpoint = self.checkpoint_to_name();
         Revision {
             number: self.head.number,
+            origin: if self.head.number == 0 { term_id } else { self.head.origin },
             term_id,
             running,
             // Records that may be out of date must not replace the hash that will show when they are rebuilt.

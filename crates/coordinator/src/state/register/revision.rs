@@ -10,13 +10,11 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_metastore::encode;
 
 use crate::state::register::accounts::Accounts;
+use crate::state::register::ballot::Rank;
 use crate::state::register::job_list::JobList;
 use crate::state::register::quarantine::Quarantine;
 use crate::state::register::run::Run;
 use crate::state::register::sharing::Sharing;
-
-/// Revisions that follow one which never reached enough disks are numbered within its stride.
-const STRIDE: u64 = 1_000_000;
 
 /// The id that revisions are filed under, which no job may have.
 pub(crate) fn register_id() -> JobId {
@@ -27,6 +25,13 @@ pub(crate) fn register_id() -> JobId {
 pub(crate) struct Revision {
     /// 0 before the first.
     pub number: u64,
+    /// See [`Rank::asks_for`].
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub asks_for: u64,
+    /// The term that wrote the pool's first revision, or 0 if an earlier release did. Numbers order only revisions that have the
+    /// same, and they begin again if a leader with an empty store takes the pool for a new one.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub origin: u128,
     /// The term that wrote it. Including this makes every term write at least one revision.
     pub term_id: u128,
     /// The stable hosts that were present, and so were sent this revision.
@@ -76,25 +81,21 @@ pub(crate) struct Revision {
     pub import_steps: Option<BTreeMap<JobId, u64>>,
 }
 
+fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
+    *number == T::default()
+}
+
 impl Revision {
     /// Every host that it lists.
     pub fn hosts(&self) -> impl Iterator<Item = &HostId> {
         self.present.iter().chain(&self.away)
     }
 
-    /// The number that a term gives to the revision after this one.
-    ///
-    /// Like Raft's terms, strides keep any number of attempts that few disks took from outranking a revision that a later
-    /// leader had confirmed. That leader may not know of the attempts, so it passes over the stride that they would be in.
-    pub fn next_number(&self, term_id: u128, is_spread: bool) -> u64 {
-        match (self.term_id == term_id, is_spread) {
-            (true, false) => self.number + 1,
-            (true, true) => (self.number / STRIDE + 1) * STRIDE,
-            (false, _) => (self.number / STRIDE + 2) * STRIDE,
-        }
+    pub fn rank(&self) -> Rank {
+        Rank { number: self.number, asks_for: self.asks_for }
     }
 
     pub fn to_file(&self) -> File {
-        File::new(register_id(), self.number, 0, Kind::Register, encode(self).into())
+        File::new(register_id(), self.number, self.asks_for, Kind::Register, encode(self).into())
     }
 }

@@ -9,7 +9,7 @@ use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
-use crate::record::JobRecord;
+use crate::record::{JobRecord, Saved};
 
 /// Hosts, each with the incarnation that it had when it was chosen, if that was known.
 pub(crate) type Witnesses = BTreeMap<HostId, Option<u64>>;
@@ -81,6 +81,18 @@ impl Run {
             && self.generation >= self.fenced_below
             && inventory.commits(job).filter(|it| it.generation == self.generation).any(is_on_every_witness);
         self.submission_version == record.submission.version && (is_listed || is_committed)
+    }
+
+    /// The same for a step that no witness had room for. That leader must hear a stable holder of the run's manifests, and then
+    /// adopts the step or waits for its files.
+    pub fn leads_to_record(&self, record: &JobRecord, inventory: &Inventory) -> bool {
+        let Some(Saved { manifest, .. }) = &record.saved else { return false };
+        let holders = inventory.holders(manifest).intact.into_iter().map(|host| &inventory.hosts[host]);
+        let holders = BTreeSet::from_iter(holders.filter(|host| !host.is_spot).map(|host| &host.peer.id));
+        self.submission_version == record.submission.version
+            && manifest.generation == self.generation
+            && self.generation >= self.fenced_below
+            && self.manifest_holders.iter().all(|id| holders.contains(id))
     }
 
     /// Takes in the witnesses that have restarted or lost files, for a `record` that is current. Each can vouch for the

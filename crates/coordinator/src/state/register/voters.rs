@@ -133,6 +133,23 @@ impl State {
         }
     }
 
+    /// Whether these `holders` show that `revision` was confirmed. One of two voters can confirm nothing while the other is away,
+    /// so there it is enough that the other was sent it.
+    pub fn shows_confirmed(
+        &self,
+        revision: &Revision,
+        holders: &BTreeSet<&HostId>,
+        heard: impl Fn(&HostId) -> bool,
+    ) -> bool {
+        let is_confirmed_by = |voters: &Voters| {
+            let may_have_it =
+                |id: &HostId| voters.0.len() == 2 && !heard(id) && revision.present.contains(id);
+            voters.is_majority(|id| holders.contains(id) || may_have_it(id))
+        };
+        let mut sets = revision.voters().into_iter().filter_map(|it| it.among(|id| self.is_stable(id)));
+        revision.rank().can_be_confirmed() && sets.all(|voters| is_confirmed_by(&voters))
+    }
+
     /// The voters that do not follow this leader, if they could be following another.
     pub fn missing_majority(&self) -> Option<Vec<HostId>> {
         let is_missing = |id: &HostId| !self.hosts[id].follows();
@@ -167,11 +184,12 @@ impl State {
             && sets.any(|voters| voters.0.contains(id) && !voters.is_majority(stays))
     }
 
-    /// Until when the leader of another store may believe that hosts follow it which are here. Nothing is confirmed before that.
+    /// Until when the leader of another store may believe that hosts follow it which are here. No client is answered before that.
     pub fn rival_answers_until(&self) -> Option<Instant> {
         let sessions = self.stable_hosts().filter_map(|(_, host)| host.session.as_ref());
-        let until = sessions.map(|it| it.counted_elsewhere_until).max();
-        until.filter(|&until| self.register.may_have_rival && Instant::now() < until)
+        let until =
+            sessions.filter(|_| self.register.may_have_rival).map(|it| it.counted_elsewhere_until).max();
+        until.max(self.register.rival_answered_until).filter(|&until| Instant::now() < until)
     }
 
     /// Gives the next revision the voters that are in force, and then those that suit the pool as it is now.

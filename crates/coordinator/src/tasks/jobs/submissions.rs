@@ -53,6 +53,9 @@ pub(crate) async fn adopt_submission(
         records::settle(term, id).await;
     }
     let (age, old) = (age(), record());
+    if old.is_none() && term.state().register.is_unfinished_import(id) {
+        return Ok(());
+    }
     let manifests = inventory.files(id).filter(|file| file.kind == Kind::Manifest);
     let rivals_manifest = manifests.max().filter(|_| old.as_ref().is_some_and(has_no_step));
     for file in readable_submissions(term, id, inventory, age.filter(|_| rivals_manifest.is_none())) {
@@ -67,6 +70,9 @@ pub(crate) async fn adopt_submission(
             }
         } else if Some(submission.age()) <= age {
             continue;
+        } else if was_given_up(file, age, inventory) {
+            term.handle(Event::Register(Change::ForeignSubmission(file)));
+            continue;
         }
         return take_up(term, id, submission, is_foreign).await;
     }
@@ -76,6 +82,14 @@ pub(crate) async fn adopt_submission(
         take_up(term, id, submission, false).await?;
     }
     Ok(())
+}
+
+/// Whether a later term has given an order that knew nothing of this submission, which thus was never confirmed. Several such
+/// attempts in a row reach a higher version than that order's. The revision 0 stands for none.
+fn was_given_up(file: &FileId, age: Option<(u64, u64)>, inventory: &Inventory) -> bool {
+    let others = inventory.submissions_after(&file.job, None).map(|other| (other.step, other.generation));
+    file.generation > 0
+        && others.chain(age).any(|(version, revision)| version < file.step && revision > file.generation)
 }
 
 fn has_no_step(record: &JobRecord) -> bool {
@@ -135,7 +149,8 @@ async fn take_up(
         None => Some(rebuilt(submission)),
         Some(record) if !record.submission.is_same_job(&submission) => {
             let version = submission.version.max(record.submission.version) + 1;
-            let next = rebuilt(Submission { version, ..submission });
+            let revision = submission.revision.max(record.submission.revision);
+            let next = rebuilt(Submission { version, revision, ..submission });
             let generation = next.generation.max(record.generation + 1);
             (is_foreign && has_no_step(record)).then_some(JobRecord { generation, ..next })
         }

@@ -22,10 +22,10 @@ use trimtab_checkpoint::saved::history;
 use trimtab_net::awake::{Stopwatch, timeout};
 
 use crate::error::Deposed;
-use crate::inventory::Inventory;
+use crate::inventory::{HostInventory, Inventory};
 use crate::record::{JobRecord, Submission};
 use crate::state::register::Change;
-use crate::state::register::revision::{Revision, register_id};
+use crate::state::register::run::Run;
 use crate::state::register::witnesses::copies_needed;
 use crate::state::{Event, State};
 use crate::tasks::register::sync::publish_surely;
@@ -83,8 +83,9 @@ pub(crate) async fn witness_again(
         return Ok(());
     }
     let stored = join_all(waiting.iter().map(async |(id, JobRecord { submission, .. })| {
-        let copies = inventory.holders(submission.to_file(id).id()).intact.len();
-        copies >= copies_needed(term.state().hosts.len(), submission)
+        let holders = inventory.holders(submission.to_file(id).id()).intact;
+        let has_a_stable_one = holders.iter().any(|&host| !inventory.hosts[host].is_spot);
+        holders.len() >= copies_needed(term.state().hosts.len(), submission) && has_a_stable_one
             || store_submission(term, id, submission).await
     }));
     let stored = stored.await;
@@ -96,12 +97,25 @@ pub(crate) async fn witness_again(
                 term.handle(Event::Register(Change::Witnessed(id, record)));
             }
         }
-    } else if let Some(revision) = newest_safe_revision(term, inventory).await {
-        // The disks may be full. What an earlier leader has witnessed on them needs no further write.
+    } else {
+        // The disks may be full. What a confirmed revision witnesses needs no further write.
         for ((id, record), is_stored) in waiting.iter().zip(stored) {
-            if is_stored
-                && revision.running.get(id).is_some_and(|run| run.witnesses_record(id, record, inventory))
-            {
+            let is_witnessed = {
+                let State { register, hosts, .. } = &*term.state();
+                let copies = inventory.holders(record.submission.to_file(id).id()).intact.len();
+                let absent = hosts.len().saturating_sub(inventory.hosts.len());
+                // A term that saw the step's witnesses fail has the step before it to show.
+                let is_inherited = !register.has_published();
+                let witnesses = |run: &Run| {
+                    run.witnesses_record(id, record, inventory)
+                        || is_inherited && run.leads_to_record(record, inventory)
+                };
+                (is_stored
+                    || is_inherited && copies + absent >= copies_needed(hosts.len(), &record.submission))
+                    && register.confirmed().and_then(|it| it.running.get(id)).is_some_and(witnesses)
+                    && register.has_confirmed_reservation(id)
+            };
+            if is_witnessed {
                 term.handle(Event::Register(Change::Witnessed(id, record)));
             }
         }
@@ -109,38 +123,32 @@ pub(crate) async fn witness_again(
     Ok(())
 }
 
-/// The newest revision that has as many copies as confirm one. The leader of any later one knew what it witnesses.
-pub(super) fn newest_safe_file<'a>(state: &State, inventory: &'a Inventory) -> Option<&'a FileId> {
-    let is_spread = |file: &&FileId| {
-        let holders = inventory.holders(file).intact.into_iter().map(|host| &inventory.hosts[host].peer.id);
-        let holders = BTreeSet::from_iter(holders);
-        state.is_majority(|id| holders.contains(id))
-    };
-    inventory.files(&register_id()).rfind(is_spread)
-}
-
-async fn newest_safe_revision(term: &Term, inventory: &Inventory) -> Option<Revision> {
-    let file = newest_safe_file(&term.state(), inventory)?;
-    serde_json::from_slice(inventory.fetch(file).await.ok()?.bytes()).ok()
-}
-
 async fn store_submission(term: &Term, id: &JobId, submission: &Submission) -> bool {
     let (file, hosts, needed) =
         (&submission.to_file(id), &term.present_hosts(), copies_needed(term.state().hosts.len(), submission));
+    let are_enough = |holders: &[&HostInventory]| {
+        holders.len() >= needed && (hosts.stable_host_count == 0 || holders.iter().any(|host| !host.is_spot))
+    };
     let first = hosts.replicate(file.id(), Some(file), submission.job.spec.save.copies);
-    if timeout(FIRST_HOLDERS_TIMEOUT, first).await.is_ok_and(|holders| holders.len() >= needed) {
+    if let Ok(holders) = timeout(FIRST_HOLDERS_TIMEOUT, first).await
+        && are_enough(&Vec::from_iter(holders.into_iter().map(|host| &hosts.hosts[host])))
+    {
         return true;
     }
     let mut targets = Vec::from_iter(&hosts.hosts);
-    targets.sort_by_key(|host| (host.draining, host.in_backoff));
+    targets.sort_by_key(|host| (host.draining, host.is_spot, host.in_backoff));
     targets.truncate(SUBMISSION_TARGETS_MAX.max(needed));
-    let puts =
-        FuturesUnordered::from_iter(targets.into_iter().map(|it| hosts.write(it, file.id(), Some(file))));
-    let stored = puts.filter(|&is_stored| std::future::ready(is_stored));
-    let stored = stored
-        .take(submission.job.spec.save.copies)
-        .take_until(timeout(SUBMISSION_TIMEOUT, std::future::pending::<()>()));
-    stored.count().await >= needed
+    let put = |host| async move { hosts.write(host, file.id(), Some(file)).await.then_some(host) };
+    let (mut puts, mut holders) = (FuturesUnordered::from_iter(targets.into_iter().map(put)), Vec::new());
+    let store = async {
+        while !(holders.len() >= submission.job.spec.save.copies && are_enough(&holders))
+            && let Some(outcome) = puts.next().await
+        {
+            holders.extend(outcome);
+        }
+    };
+    let _ = timeout(SUBMISSION_TIMEOUT, store).await;
+    are_enough(&holders)
 }
 
 /// Writes the commit to the run's witnesses, and says whether that is enough. Any that fails is replaced.
@@ -213,7 +221,7 @@ pub(crate) fn spent_commits<'a>(term: &Term, inventory: &'a Inventory) -> Vec<&'
                 .iter()
                 .any(|it| it.contains_key(&file.job));
             // Until this term has put a revision on the disks, theirs may list the run.
-            let has_published = state.register.safe_accounts.is_some();
+            let has_published = state.register.has_published();
             entry.live.is_witnessed()
                 && (file.step < entry.record.saved_step() || is_at_rest && has_published)
         })

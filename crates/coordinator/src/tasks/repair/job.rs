@@ -214,7 +214,8 @@ impl<'a> JobRepair<'a> {
         let is_behind = record.saved.is_none()
             && record.submission.desired_state != DesiredState::Delete
             && inventory.files(&self.files.id).any(|file| file.kind == Kind::Manifest);
-        let submission_is_safe = self.holders[0].len() >= self.files.copies() && !is_behind;
+        let submission_is_safe =
+            self.holders[0].len() >= self.files.copies() && !is_behind && self.files.snapshot.is_witnessed;
         inventory
             .files(&self.files.id)
             .filter(move |file| !keeps_all && self.needs.is_garbage(file, submission_is_safe))

@@ -16,7 +16,8 @@ const COPIES: usize = 2;
 pub(super) fn find<'a>(term: &Term, inventory: &'a Inventory) -> Vec<(&'a FileId, usize)> {
     let state = term.state();
     let is_orphan = |id: &&JobId| {
-        !state.jobs.contains_key(id) && !state.register.imports().contains(id) && **id != register_id()
+        let is_imported = state.register.imports().contains(id) || state.register.is_abandoned(id);
+        !state.jobs.contains_key(id) && !is_imported && **id != register_id()
     };
     // Until the register is settled, an absent host may have the submission, or say that an import wrote them.
     let ids = inventory.jobs.keys().filter(|_| state.register.is_settled()).filter(is_orphan);

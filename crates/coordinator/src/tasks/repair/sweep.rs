@@ -5,12 +5,14 @@
 //!   Any others may be the last of a job whose store and submissions were lost.
 //! - The leader that wrote them is fenced first, since it may be only frozen, and about to write the job's record.
 //! - No removal is sent while the lease has lapsed, since the next leader may have written the same files again.
+//! - A restore that was given up has spent its uid, so its files are removed whenever they turn up, and never taken for a job's.
 //! - A restore that a change of leader has cut short keeps its files and its id until its client has had time to ask again.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_net::awake::Stopwatch;
 
@@ -36,6 +38,19 @@ pub(crate) fn await_restores(term: &Term) -> impl Future<Output = ()> {
             term.repair.notify_one();
         }
     }
+}
+
+/// Removes what a disk has brought back of restores that were given up. No import can have their uids.
+pub(super) async fn remove_abandoned(term: &Arc<Term>, inventory: &Inventory) {
+    let leftovers = {
+        let state = term.state();
+        let is_abandoned = |id: &&JobId| {
+            let is_for_good = state.register.is_spread && state.register.listed_jobs().is_abandoned(id);
+            is_for_good && !state.jobs.contains_key(id)
+        };
+        Vec::from_iter(inventory.jobs.keys().filter(is_abandoned).flat_map(|id| inventory.files(id)))
+    };
+    inventory.remove(leftovers).await;
 }
 
 /// The caller must have held [`Term::imports`] for writing since before it took the `inventory`.

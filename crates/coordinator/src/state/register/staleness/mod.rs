@@ -12,6 +12,7 @@ use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
 use crate::record::DesiredState;
+use crate::state::register::ballot::{Ballot, Rank};
 use crate::state::register::revision::register_id;
 use crate::state::register::run::Run;
 use crate::state::register::voters::Voters;
@@ -49,7 +50,8 @@ impl Register {
     fn lacks_a_submission(&self, id: &JobId, pool: &Snapshot<'_>) -> bool {
         let age = pool.records.get(id).map(|record| record.submission.age());
         let mut newer = pool.inventory.submissions_after(id, age).filter(|it| !self.is_foreign(it));
-        newer.any(|file| !pool.absent.is_empty() || !pool.inventory.holders(file).intact.is_empty())
+        (age.is_some() || !self.is_unfinished_import(id))
+            && newer.any(|file| !pool.absent.is_empty() || !pool.inventory.holders(file).intact.is_empty())
     }
 
     /// The number of a later revision of which every copy is damaged, so that nothing else can be known of it.
@@ -66,8 +68,8 @@ impl Register {
         self.emptied.extend(self.head.hosts().filter(is_empty).cloned());
         if !self.has_quorum && !self.is_behind(pool) {
             self.has_quorum = self.head_is_newest(pool, &voters) && !self.awaits_its_checkpoint(pool);
-            self.is_spread =
-                2 * pool.inventory.holders(self.head.to_file().id()).intact.len() > pool.hosts.len();
+            let on_disks = pool.inventory.files(&register_id()).map(Rank::of);
+            self.ballot = Ballot::above(on_disks.chain([self.head.rank()]));
         }
         if self.has_quorum && self.is_rewound {
             self.is_rewound = !self.resting_jobs_are_rebuilt(pool);
@@ -125,7 +127,9 @@ impl Register {
 
     /// Whether most voters have listed their revisions, and none has one that another term wrote after the head.
     pub fn no_other_term_began(&self, inventory: &Inventory) -> bool {
-        let is_foreign = |file: &FileId| file.step >= self.head.number && !self.read.contains(file);
+        let is_later =
+            |rank: Rank| rank.number >= self.head.number || rank.asks_for >= self.ballot.number.max(1);
+        let is_foreign = |file: &FileId| is_later(Rank::of(file)) && !self.read.contains(file);
         let is_unheard = |id: &HostId| !inventory.host(id).is_some_and(|host| host.is_sealed);
         !self.voters.iter().any(|voters| voters.can_confirm(self.head.one_of_two_will_do, is_unheard))
             && !inventory.files(&register_id()).any(is_foreign)
