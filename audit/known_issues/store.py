@@ -1,5 +1,6 @@
 """Cases about what a pool has stored."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -62,6 +63,51 @@ def E41(work: Path, sources: int = 1024) -> str | None:
 
     time.sleep(5)
     return None if until(lambda: not waits(), 25) else f"it waits: {pool.ask('jobs')[0]['reason']}"
+
+
+@racy
+def W3(work: Path) -> str | None:
+    """It shows only if the two pauses land where the history is cut into other files."""
+    SmallPool(work, hosts=0)
+    (work / "job.toml").write_text(
+        f'steps = 100000\ntokens_per_step = 64\ndata.path = "{work}/data"\nsave.keep_every = 10\neval.tokens = 256\n'
+        "model = { seq_len = 16, layers = 1, hidden = 16, heads = 2, experts = 4, expert_width = 16 }"
+    )
+    pool, up = (
+        ["--dir", str(work / "pool"), "--json"],
+        ["cluster", "up", "--hosts=2", f"--archive={work}/archive"],
+    )
+    restore = ["restore", "first", "--id=j", "--step=20", *pool]
+
+    def ask(*words: str) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(
+            [os.environ["TRIMTAB_BIN"], *words], check=False, capture_output=True, text=True
+        )
+
+    def saved_step() -> int:
+        return json.loads(ask("status", "first", *pool).stdout)["saved_step"]
+
+    def archive_after(step: int) -> None:
+        need(until(lambda: saved_step() > step, 120), "the job does not advance")
+        call("pause", "first", *pool)
+        call("archive", "first", *pool)
+
+    call(*up, *pool)
+    call("submit", work / "job.toml", "--id=first", "--no-wait", *pool)
+    archive_after(25)
+    # This file keeps the new job out of the archive.
+    (work / "archive/j").touch()
+    call(*restore)
+    for _ in range(3):
+        call("resume", "first", *pool)
+        archive_after(saved_step() + 130)
+    call("archive", "prune", *pool)
+    call("cluster", "down", *pool)
+    for manifest in work.glob("pool/hosts/*/j.*.manifest"):
+        manifest.unlink()
+    call(*up, *pool)
+    refusal = ask(*restore).stderr
+    return refusal if "neither the pool nor the archive has" in refusal else None
 
 
 def run(case):

@@ -476,11 +476,13 @@ def test_nor_does_a_client(tmp_path, words):
         ended = subprocess.run(command, check=False, cwd=tmp_path, env=without_bwrap, capture_output=True, text=True)
         return (tmp_path / "ran").exists(), "add --allow-unconfined-code" in ended.stderr
 
-    for folder in ["bin", "code"]:
+    # Only without its slash does this name a class of transformers.
+    code = "transformers:auto/"
+    for folder in ["bin", code]:
         (tmp_path / folder).mkdir()
     (tmp_path / "bin/python3").write_text(f'#!/bin/sh\nexec {sys.executable} "$@"\n')
     (tmp_path / "bin/python3").chmod(0o755)
-    (tmp_path / "code/model.py").write_text(f"open('{tmp_path}/ran', 'w')")
-    (tmp_path / "job.toml").write_text("steps = 1\ndata.path = 'data'\nmodel = { code = 'code', vocab = 256 }")
+    (tmp_path / code / "model.py").write_text(f"open('{tmp_path}/ran', 'w')")
+    (tmp_path / "job.toml").write_text(f"steps = 1\ndata.path = 'data'\nmodel.code = '{code}'\nmodel.vocab = 256")
     assert run() == (False, True)
     assert run("--allow-unconfined-code") == run(TRIMTAB_ALLOW_UNCONFINED_CODE="1") == (True, False)

@@ -11,16 +11,8 @@ use std::path::{Path, PathBuf};
 
 use crate::s3::is_s3;
 
-/// A folder is the pool's if it has all entries of one row.
-const MARKS: &[&[&str]] = &[
-    // A host's disk, the embedded store, and a member of etcd.
-    &["_identity"],
-    &["_store-identity"],
-    &["member/wal"],
-    // An archive, and a job in one whose marker is missing.
-    &[".trimtab-archive"],
-    &["files", "indices"],
-];
+/// A folder with one of these is a host's disk, the embedded store, a member of etcd or an archive.
+const MARKS: &[&str] = &["_identity", "_store-identity", "member/wal", ".trimtab-archive"];
 /// A local cluster's folder has this, and may have users' data beside [`CLUSTER_ENTRIES`].
 const CLUSTER_MARK: &str = "control/secret";
 const CLUSTER_ENTRIES: &[&str] =
@@ -41,13 +33,13 @@ impl PoolFiles {
     /// Whether a path without links is the pool's. `given` is a root or a folder of the job, and has that path in it.
     pub(crate) fn include(&self, real: &Path, given: &Path) -> bool {
         let is_the_pools = |folder: &Path| {
-            let is_marked = |marks: &&[&str]| marks.iter().all(|it| is_the_pools_own(&folder.join(it)));
+            let is_marked = |mark: &&str| is_the_pools_own(&folder.join(mark));
             self.folders.iter().any(|it| it == folder) || !is_s3(folder) && MARKS.iter().any(is_marked)
         };
         real.ancestors().take_while(|it| it.starts_with(given)).any(is_the_pools)
             || !is_s3(real)
                 && (real.starts_with(PROCESSES)
-                    || real.ancestors().any(is_of_a_cluster)
+                    || real.ancestors().any(|it| is_of_a_cluster(it) || is_an_archived_job(it))
                     || self.is_secret(real))
     }
 
@@ -61,6 +53,10 @@ impl PoolFiles {
 fn is_of_a_cluster(entry: &Path) -> bool {
     CLUSTER_ENTRIES.iter().any(|name| entry.ends_with(name))
         && is_the_pools_own(&entry.with_file_name(CLUSTER_MARK))
+}
+
+fn is_an_archived_job(folder: &Path) -> bool {
+    is_the_pools_own(&folder.join("indices")) && is_the_pools_own(&folder.with_file_name(".trimtab-archive"))
 }
 
 /// Whether there is such an entry, and no user has made it.
@@ -95,7 +91,7 @@ mod tests {
     fn no_root_opens_what_is_the_pools_by_any_name() {
         let top = tempfile::tempdir().unwrap();
         let at = |path: &str| top.path().canonicalize().unwrap().join(path);
-        let data = ["data/a", "pool/data/a", "disks/a", "logs/a"];
+        let data = ["data/a", "pool/data/a", "disks/a", "logs/a", "files/a", "indices/a"];
         for file in OF_THE_POOL.iter().chain(&data).chain(&["archive/data/a"]) {
             fs::create_dir_all(at(file).parent().unwrap()).unwrap();
             fs::write(at(file), "").unwrap();

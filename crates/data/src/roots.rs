@@ -11,6 +11,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
@@ -163,9 +164,11 @@ impl Confinement {
     /// A handle that gives no access, so it neither waits for a pipe nor wakes a device.
     fn find(&self, path: &Path) -> Option<File> {
         let handle = open_without_links(&follow_links(path)?).ok()?;
-        let kind = handle.metadata().ok()?.file_type();
+        let (real, found) = (fs::read_link(name_of(&handle)).ok()?, handle.metadata().ok()?);
+        // The name of a file that was replaced meanwhile no longer says whose it is.
+        let kind = Some(found.file_type()).filter(|_| found.nlink() > 0 || self.roots.is_empty())?;
         let is_plain = kind.is_file() || self.roots.is_empty() && !kind.is_symlink();
-        (is_plain && self.allows(&fs::read_link(name_of(&handle)).ok()?)).then_some(handle)
+        (is_plain && self.allows(&real)).then_some(handle)
     }
 
     fn allows(&self, real: &Path) -> bool {

@@ -53,7 +53,7 @@ pub use eval_sets::EvalSet;
 pub use fork::{Change, ForkPoint};
 pub use init::InitConfig;
 pub use job::Job;
-pub use named_paths::BEFORE_NAME;
+pub use named_paths::{BEFORE_NAME, absolute_with_name};
 pub use ramp::TokensPerStep;
 pub use record::{Breakdown, LayerRecord, SourceRecord, StepProgress, StepRecord};
 pub use rules::{Rule, Rules};

@@ -31,27 +31,32 @@ impl JobSpec {
         text: &str,
         overrides: &[String],
     ) -> Result<(), JobError> {
-        let mut names = Self::named_paths(text, overrides);
-        names.retain(|(_, name)| matches!(name.components().next(), Some(Component::Normal(_))));
+        let names = Self::named_paths(text, overrides);
         for (key, path) in self.paths_mut() {
             if path.exists() {
-                let absolute = |path: &Path| {
-                    std::path::absolute(path)
-                        .map_err(|error| JobError::key(key, format!("cannot be found: {error}")))
+                let folder = Path::new(".").join(file.with_file_name(""));
+                let is_beside =
+                    |name: &&PathBuf| !name.exists() && folder.join(name) == Path::new(".").join(&*path);
+                let absolute = match names.iter().map(|(_, name)| name).find(is_beside) {
+                    Some(name) => absolute_with_name(&folder, name),
+                    None => absolute_with_name(".".as_ref(), path),
                 };
-                let places = [".".into(), Path::new(".").join(file.with_file_name(""))];
-                let mut ways =
-                    names.iter().flat_map(|(_, name)| places.iter().map(move |place| (place, name)));
-                *path = match ways.find(|(place, name)| place.join(name) == Path::new(".").join(&*path)) {
-                    Some((place, name)) => absolute(place)?.join(".").join(name),
-                    None => absolute(path)?,
-                };
+                *path = absolute.map_err(|error| JobError::key(key, format!("cannot be found: {error}")))?;
             }
             if path.to_str().is_none() {
                 return Err(JobError::key(key, "leads to a folder whose path is not UTF-8; rename it"));
             }
         }
         Ok(())
+    }
+}
+
+/// The absolute path of a `name` in `folder`. It has [`BEFORE_NAME`] if a data root could have the same name.
+pub fn absolute_with_name(folder: &Path, name: &Path) -> std::io::Result<PathBuf> {
+    let name = name.strip_prefix(".").unwrap_or(name);
+    match name.components().next() {
+        Some(Component::Normal(_)) => Ok(std::path::absolute(folder)?.join(".").join(name)),
+        _ => std::path::absolute(folder.join(name)),
     }
 }
 

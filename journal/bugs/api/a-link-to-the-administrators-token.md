@@ -17,3 +17,6 @@ A server adds its archive's place, which may be on S3 or lack its marker, and it
 **Cost.** Opening a file takes five more look-ups for each folder between it and its root, which was not timed. A root that is itself a host's `--dir` or the archive admits no new job.
 
 **What remains.** A server knows only its own secret files, so a further copy of a secret under a root is data like any other. A pool without roots has only administrators, and confines nothing.
+
+**What a tester of the fix found.** A model linked 164 files of a pool, and all were refused. But a root with ordinary folders named `files` and `indices` passed for an archived job, and admitted nothing (TD3). A job's folder now counts only beside an archive's marker.
+By reading, it also saw that a file which is replaced just after it was opened has a name that no mark matches. A file without a link is now refused. No test forces that race.

@@ -13,3 +13,6 @@ The id of a sweep's member is computed without that mark, so a repeated sweep st
 **Tests.** `a_name_of_two_things_here_and_beside_the_job_file_is_refused` and `so_is_one_under_two_roots_or_under_a_root_and_where_its_client_finds_it`.
 
 **Cost.** A job file that relied on the order needs an absolute path. So does `model.code = "."` if the job is run from another folder, where it used to upload that folder.
+
+**What a tester of the fix found.** A model showed that `fork --set data.path=web` made its path absolute by itself (TD2), and that `./web` was exempt although a pool looks it up under its roots (TD7). One function now makes every such path, and the second test has both.
+A name under both a folder and an `s3://` root is still taken from the folder, since the pool does not look on S3.

@@ -13,4 +13,4 @@ No key stops a job at a given step, so the pauses still land where they will, bu
 
 **Cost.** A manifest that cannot be made again takes one plan for each later index before the refusal.
 
-**What remains.** A prune may have removed the index from which the restore began. The step can then still be restored under another id.
+**What remains.** A prune may have removed the index from which the restore began. A tester of this fix, a model, showed that (TD6). The step can then still be restored under another id. The case `W3` shows it, and may pass, since its race cannot be forced.

@@ -15,3 +15,10 @@
 **Cost.** Stopping such a pool takes as long as those copies, and 45 s if the stable hosts cannot take them.
 
 **What remains.** If the stable hosts lack the room or are away, if no server leads, or if the servers are of an earlier release, the pool stops with one copy as before. Only the server's log says so. The spot machines keep their old folders.
+
+## What a tester of the fix found
+
+A model tried the fix on a real Slurm with narrow links.
+
+- **TD4.** Just after a preemption there were no leavers, so `cluster down` returned at once while repair was still making the copies of the hosts that had gone. The leader now also waits until no job's file is short. The test has that scene.
+- **TD5.** Progress was a new maximum of the stable hosts' bytes, so deleting a job hid it, and the leader gave up after 45 s. Any growth since the last look now counts. Only the tester's case shows this, since it needs links on which the copies take minutes.

@@ -9,3 +9,5 @@
 **Test.** `test_nor_does_a_client`.
 
 **Cost.** A client in a default container needs the flag to submit its own model.
+
+**What a tester of the fix found.** A model named a folder `transformers:auto/`. Paths compare equal without their last slash, so its code passed for that of transformers (TD1). The trial now compares the code itself, and the test uses that name.

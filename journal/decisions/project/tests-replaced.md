@@ -1078,3 +1078,21 @@ These changes await a review by someone else. No limit, seed or workload has cha
 Our first form gave such a host an empty disk. A reviewer, a model, agreed that the load was wrong, and objected that old disks would then fade from a run. So each replacement is now backed up itself, as the reviewer proposed. No limit or draw has changed.
 
 The same reviewer objected that [four scripts](../../bugs/project/four-scripts-under-other-draws.md) pass again only through their earlier draws, and that the fourth has no case that shows it. That objection stands.
+
+## Expected failures with real processes
+
+An expected failure that passes once fails CI, so we went through all that use real processes or real time.
+
+| Test | What forces it | Runs on two crowded cores, with pauses |
+|---|---|---|
+| That of a restored job's manifest | Nothing did. Its bug is fixed, and it is an ordinary test. What remains is the case `W3`, which may pass. | 55 passed |
+| `the_buffers_of_sockets_count_toward_the_limit` | Its bug is fixed. It now waits up to 100 s for the kill in place of 2, and demands the memory limit as the cause. | Not looped |
+| `one_wrong_result_of_a_processor_changes_no_saved_step` | Five errors would all have to meet a sample of one in 64. | 49 of 50. In the other, the program was rebuilt under the running test, whose own host then spoke other messages. That cause is inferred from the time. |
+| `test_a_job_whose_model_is_slow_to_build_saves_a_step_within_30_s_of_a_restart` | The model sleeps for 31 s. | 25 |
+| `test_a_prune_frees_a_bucket_that_has_no_room_at_all` | The bucket refuses every write. | 26 |
+| `a_sweep_tells_zero_steps_from_one` | It has no race. | 50 |
+
+The other expected failures run in the simulator, or compare bits and refusals that no timing decides. They were not looped.
+
+A reviewer, a model that wrote none of them, read the changes to the first two and to the tests of archives and connections, and found each as strict or stricter.
+It also accepted the unchecked changes to the tests of equal files, of memory and of lots, and the correction of the load checker (G81). Nobody has timed the read of a drop log that once took over nine minutes.

@@ -248,7 +248,7 @@ fn a_spot_host_whose_slurm_job_is_ended_has_its_work_saved() {
 fn a_fleet_that_stops_or_restarts_leaves_both_copies_on_its_stable_hosts() {
     let mut workspace = Workspace::new();
     let _slurm = start_slurm(&mut workspace, "");
-    for (job, stop) in [("first", "down"), ("second", "up --hosts 2 --notice 20")] {
+    for (job, stop) in [("first", "down"), ("second", "up --hosts 2 --notice 20"), ("preempted", "down")] {
         workspace.run("cluster up --dir pool --hosts 2 --spot 1 --on slurm --host-disks disks");
         wait_until("the spot host", || workspace.run("hosts --dir pool").iter().any(|it| it["id"] == "p0"));
         workspace.ask(&format!("submit job.toml --id {job} --hosts 3 --set min_hosts=3"));
@@ -261,6 +261,9 @@ fn a_fleet_that_stops_or_restarts_leaves_both_copies_on_its_stable_hosts() {
         };
         let on_the_spot_host = shards(&disks[2]);
         assert!(!on_the_spot_host.is_empty());
+        if job == "preempted" {
+            workspace.process("pool", "p0").kill();
+        }
         workspace.run(&format!("cluster {stop} --dir pool"));
         for disk in &disks[..2] {
             assert!(on_the_spot_host.iter().all(|it| shards(disk).contains(it)), "{job}: {disk:?}");

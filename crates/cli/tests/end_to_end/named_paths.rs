@@ -44,8 +44,10 @@ fn so_is_one_under_two_roots_or_under_a_root_and_where_its_client_finds_it() {
         &format!("submit b/mine/job.toml {flags}=only"),
         &["/b/mine/only or ", "/a/only;"],
     );
-    workspace.run(&format!("submit job.toml {flags}=only"));
-    workspace.run(&format!("submit b/mine/job.toml {flags}=./only"));
+    assert_refused(&workspace, &format!("submit b/mine/job.toml {flags}=./only"), &["/a/only;"]);
+    workspace.ask("submit job.toml --id parent --set data.path=only");
+    symlink("b/mine/only", workspace.path("only")).unwrap();
+    assert_refused(&workspace, &format!("fork parent --set steps=20 {flags}=only"), &["/a/only;"]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trimtab_protocol::vitals::FromHost;
 
 use crate::api::leader::Leader;
-use crate::state::{Event, State};
+use crate::state::{Copies, Event, JobEntry, State};
 
 /// The notice that spot hosts get from a leader that is stopping.
 const NOTICE: Duration = Duration::from_secs(600);
@@ -18,7 +18,7 @@ impl Leader {
     /// Gives every spot host a notice, and waits for a bounded time until stable hosts have made up for their copies.
     pub async fn evacuate_spot_hosts(&self) {
         let evacuate = async {
-            let (mut most_bytes, mut grown_at) = (0, Instant::now());
+            let (mut last_bytes, mut grown_at) = (0, Instant::now());
             while grown_at.elapsed() < STANDSTILL_MAX {
                 // One may join at any moment, and be given copies.
                 let unwarned = {
@@ -32,12 +32,12 @@ impl Leader {
                     self.term.handle(Event::Heard(host, FromHost::Leaving(NOTICE)));
                     self.term.handle(Event::HandOverIsBehind(host));
                 }
-                if self.term.state().leavers().is_empty() {
+                if is_evacuated(&self.term.state()) {
                     return true;
                 }
                 let bytes = stable_bytes(&self.term.state());
-                if bytes > most_bytes {
-                    (most_bytes, grown_at) = (bytes, Instant::now());
+                if bytes > std::mem::replace(&mut last_bytes, bytes) {
+                    grown_at = Instant::now();
                 }
                 sleep(POLL).await;
             }
@@ -47,6 +47,23 @@ impl Leader {
             tracing::warn!("stopping, although the stable hosts have not taken all copies of the spot hosts");
         }
     }
+}
+
+/// A spot host that has gone a moment earlier may have left copies to be made too.
+fn is_evacuated(state: &State) -> bool {
+    let lacks_copies = |JobEntry { record, live }: &JobEntry| {
+        let wanted = record.submission.job.spec.save.copies.min(state.stable_host_count());
+        match &live.copies {
+            Some((_, holders)) => Copies::count(state, wanted, holders, None).files_short > 0,
+            None => record.saved_step() > 0,
+        }
+    };
+    state.leavers().is_empty()
+        && !state
+            .jobs
+            .values()
+            .filter(|it| !it.record.submission.desired_state.is_deleted())
+            .any(lacks_copies)
 }
 
 fn stable_bytes(state: &State) -> u64 {

@@ -147,8 +147,9 @@ fn make_absolute(key: &str, value: &mut toml::Value) -> bool {
             .fold(false, |any, (name, value)| make_absolute(&format!("{key}.{name}"), value) | any);
     }
     let is_data = key == "data.path" || key.starts_with("eval.sets.");
-    let path = std::path::absolute(value.as_str().map_or_else(|| value.to_string(), str::to_owned));
-    let path = path.ok().filter(|path| is_data && path.exists());
+    let name = value.as_str().map_or_else(|| value.to_string(), str::to_owned);
+    let path = trimtab_job::absolute_with_name(".".as_ref(), name.as_ref());
+    let path = path.ok().filter(|path| is_data && !name.is_empty() && path.exists());
     path.as_deref().and_then(|path| path.to_str()).map(|path| *value = path.into()).is_some()
 }
 

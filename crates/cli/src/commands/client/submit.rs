@@ -213,7 +213,7 @@ impl JobFile {
         let memory_bytes = torch.memory_limit_bytes(memory::job_limit_bytes());
         let limits = Limits { memory_bytes, cores: 1 };
         // A class of transformers is part of what the user has installed.
-        let is_trusted = self.may_run_unconfined || spec.model.code.as_deref() == Some(STOCK_CODE.as_ref());
+        let is_trusted = self.may_run_unconfined || *code == Code::stock();
         let isolation = match Isolation::bubblewrap(&environment) {
             Err(_) if is_trusted => Isolation::None,
             found => found.map_err(no_sandbox)?,
