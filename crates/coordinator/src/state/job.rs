@@ -16,6 +16,7 @@ use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord, Recovery};
 use crate::state::health::JobHealth;
 use crate::state::jobs::blame::Suspicion;
+use crate::state::jobs::breaches::Breaches;
 use crate::state::jobs::disk_use::Stored;
 use crate::state::jobs::following::Trail;
 use crate::state::jobs::full_disks::FullDisks;
@@ -115,8 +116,7 @@ pub(crate) struct Live {
     pub trouble: Option<String>,
     pub suspicion: Suspicion,
     pub suspects: Option<CachedSuspects>,
-    /// When it last passed its memory limit on a host.
-    pub over_limit_at: Option<Instant>,
+    pub breaches: Breaches,
     /// The newest step that the disks have proved to be committed.
     pub proven_step: u64,
     /// The files of earlier generations prove nothing, since the job has gone on without the steps that they are parts of.

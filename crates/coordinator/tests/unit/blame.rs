@@ -26,12 +26,6 @@ fn fatal_after(faults: impl IntoIterator<Item = Fault>) -> Vec<bool> {
 }
 
 #[test]
-fn a_job_fails_the_second_time_that_it_passes_a_limit() {
-    let over = || Fault::OverLimit("memory".into());
-    assert_eq!(fatal_after([over(), Fault::Cut(id("b")), over(), over()]), [false, false, true, false]);
-}
-
-#[test]
 fn a_divergence_fails_the_job_only_when_it_repeats_exactly() {
     let reports = [(7, "loss"), (7, "router"), (8, "router"), (8, "router")];
     let faults = reports.map(|(step, why)| Fault::Diverged { step, why: why.into() });

@@ -33,8 +33,6 @@ pub(crate) struct Suspicion {
     pub refusals: u32,
     /// A step that diverged or was disputed, and the report. It is retried with every unit cross-checked.
     pub unconfirmed: Option<(u64, String)>,
-    /// Whether it has passed a limit lately. Saved steps do not clear this, since a job may save one before each time.
-    pub was_over_limit: bool,
 }
 
 #[derive(Debug)]
@@ -75,12 +73,7 @@ pub(crate) fn judge(
             cause.clone_from(why);
         }
         Fault::Stuck(why) => cause = format!("on {host}, {why}"),
-        // Once may be chance, since other jobs' files also pass through a host's memory.
-        Fault::OverLimit(why) => {
-            is_confirmed = suspicion.was_over_limit;
-            suspicion.was_over_limit = !is_confirmed;
-            cause.clone_from(why);
-        }
+        Fault::OverLimit(why) => cause.clone_from(why),
         _ => {}
     }
     let may_be_the_job = matches!(

@@ -14,7 +14,7 @@ use trimtab_protocol::{CommitAck, Fault};
 use crate::cause;
 use crate::record::Recovery;
 use crate::state::health::backoff::DISK_IS_HUNG;
-use crate::state::jobs::blame::{self, Suspicion, Verdict};
+use crate::state::jobs::blame::{self, Verdict};
 use crate::state::jobs::generation::{Ending, Generation};
 use crate::state::jobs::hung_data::Occasion;
 use crate::state::jobs::phase::Phase;
@@ -24,8 +24,6 @@ use crate::state::{Duty, JobEntry, Live, Order, State, health};
 
 /// A job is called stalled once this many generations in a row have failed without saving a step.
 const STALLED_AFTER_GENERATIONS: u32 = 3;
-/// A job fails if it passes a limit twice within this time.
-const OVER_LIMIT_FORGIVEN_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// A failure of a job's own code is forgotten with the first step that is saved this long after it.
 const STRIKES_FORGIVEN_AFTER: Duration = Duration::from_secs(3600);
 const UNLISTED_PENALTY: Duration = Duration::from_secs(5);
@@ -43,11 +41,6 @@ impl Live {
         let has_only_closures = matches!(ending, Ending::Faults(faults) if are_closures(faults));
         let had_only_closures = std::mem::replace(&mut self.had_only_closures, has_only_closures);
         self.failures > 0 && (self.steward.is_none() || had_only_closures)
-    }
-
-    /// When the job passed a limit, if that still counts against it.
-    pub fn recently_over_limit_at(&self) -> Option<Instant> {
-        self.over_limit_at.filter(|at| at.elapsed() < OVER_LIMIT_FORGIVEN_AFTER)
     }
 }
 
@@ -72,6 +65,9 @@ impl State {
             generation.members.len(),
             [steps[0].step - 1, step],
         ));
+        if live.breaches.note_commit(now) {
+            live.wind_down.plan_again();
+        }
         if live.steward.is_some() {
             live.health.time_first_step(now, &steps[0], &spec.save);
         }
@@ -271,17 +267,18 @@ impl State {
     /// Carries out the judgement of `blame` and `following` on `faults`.
     pub fn judge(&mut self, job: &JobId, faults: &[(HostId, Fault)], began_at: Instant) {
         let live = &self.jobs[job].live;
-        let over_limit_at = live.recently_over_limit_at();
-        let before = Suspicion { was_over_limit: over_limit_at.is_some(), ..live.suspicion.clone() };
         let offences = |id: &HostId| self.hosts.get(id).map_or(0, |host| host.backoff.offences());
-        let judgement = blame::judge(faults, live.grant.len(), offences, before);
+        let judgement = blame::judge(faults, live.grant.len(), offences, live.suspicion.clone());
         judgement.verdicts.into_iter().for_each(|verdict| self.apply(job, verdict));
         let live = &mut self.job(job).live;
         live.suspicion = judgement.suspicion;
-        live.over_limit_at =
-            live.suspicion.was_over_limit.then(|| over_limit_at.unwrap_or_else(Instant::now));
+        let breach = faults.iter().find_map(|(_, fault)| match fault {
+            Fault::OverLimit(why) => Some(why.clone()),
+            _ => None,
+        });
+        let fatal_breach = breach.filter(|_| live.breaches.note_breach(Instant::now()));
 
-        let failure = self.follow_faults(job, faults);
+        let failure = self.follow_faults(job, faults).or(fatal_breach);
         for (host, fault) in faults {
             match fault {
                 Fault::Stuck(_) => self.start_data_probe(job, host, Occasion::StuckHere),

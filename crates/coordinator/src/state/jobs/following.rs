@@ -15,8 +15,9 @@ use trimtab_protocol::Fault;
 use crate::state::State;
 use crate::state::jobs::suitability::hosts_to_spare;
 
-/// Two sick hosts in a row can be chance.
+/// Two sick hosts in a row can be chance, and so can one more for each so many hosts of a job.
 const GENERATIONS_TO_CONVICT: u32 = 3;
+const HOSTS_PER_CHANCE: usize = 32;
 const HOLD_FIRST: Duration = Duration::from_secs(5);
 const HOLD_MAX: Duration = Duration::from_secs(120);
 /// After a hold the job tries other hosts for this long, which is more than it takes to find that it hangs there too.
@@ -61,7 +62,7 @@ impl Trail {
             struck.iter().map(|(host, _)| host.clone()).partition(|host| self.hosts.contains(host));
         self.generations += u32::from(!new.is_empty());
         self.hosts.extend(new);
-        let has_followed = self.generations >= GENERATIONS_TO_CONVICT;
+        let has_followed = self.generations >= GENERATIONS_TO_CONVICT + (hosts / HOSTS_PER_CHANCE) as u32;
         // One kill may well hit many hosts, as when a person looks for a job's processes by name.
         let hangs_on_most = matches!(fault, Fault::Stuck(_)) && self.hosts.len() > (hosts / 2).max(1);
         let why = format!("the same has happened on {} hosts: on host {host}, {fault}", self.hosts.len());
@@ -171,5 +172,7 @@ mod tests {
         );
         assert_eq!(findings(killed, 2, &[&["a", "b"], &["c"], &["d"]]), ["retry", "retry", "stall"]);
         assert_eq!(findings(Fault::Panicked, 8, &[&["a"], &["b"], &["c"]]), ["retry", "retry", "fail"]);
+        let crashes: [&[&str]; 4] = [&["a"], &["b"], &["c"], &["d"]];
+        assert_eq!(findings(Fault::Panicked, 32, &crashes), ["retry", "retry", "retry", "fail"]);
     }
 }

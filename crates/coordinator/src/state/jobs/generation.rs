@@ -195,9 +195,8 @@ pub(super) fn in_role_order(state: &State, job: &JobId, hosts: &[HostId]) -> Vec
 pub(super) fn trainers(state: &State, job: &JobId, members: &[HostId]) -> Vec<(HostInfo, Option<LastRank>)> {
     let trainer = |id| Some((state.session(id)?.info.clone(), state.hosts[id].last_rank.clone()));
     let mut trainers: Vec<_> = members.iter().filter_map(trainer).collect();
-    if state.jobs[job].live.recently_over_limit_at().is_some() {
-        // The estimate was wrong, and a second time would fail the job. Hosts with no memory get the leanest plan.
-        trainers.iter_mut().for_each(|(info, _)| info.memory_bytes = 0);
+    for (info, _) in &mut trainers {
+        info.memory_bytes = state.jobs[job].live.breaches.plannable_bytes(info.memory_bytes);
     }
     trainers
 }

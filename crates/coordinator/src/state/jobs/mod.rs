@@ -8,11 +8,12 @@
 //! `health` if a link was the cause, and `own_code` before either for a job with its own code.
 //! `following` stops a job whose fault moves with it from host to host, and `hung_data` finds out when it has healed.
 //! `hung_disks` keeps all jobs from waiting twice for a host that does not list its files.
-//! `recoveries` notes what a fault has cost.
+//! `breaches` gives a leaner plan to a job that passes its memory limit. `recoveries` notes what a fault has cost.
 
 pub(crate) mod adoption;
 pub(crate) mod assign;
 pub(crate) mod blame;
+pub(crate) mod breaches;
 mod conclusion;
 pub(crate) mod disk_use;
 pub(crate) mod draft;

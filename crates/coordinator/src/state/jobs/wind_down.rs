@@ -90,7 +90,7 @@ pub(crate) struct WindDown {
     pub(super) warm_hosts: BTreeSet<HostId>,
     /// Whether one has failed, so that no other is tried.
     pub(super) must_restart: bool,
-    /// Whether its batches have grown, so that the same hosts could form more replica groups.
+    /// Whether the same hosts could have a better plan, since its batches have grown or it may use more memory.
     has_outgrown_its_plan: bool,
 }
 
@@ -122,6 +122,11 @@ impl WindDown {
     pub(super) fn follow_ramp(&mut self, change: Ordering) {
         self.is_overdue |= change.is_lt() || change.is_gt() && (self.is_due() || self.is_early);
         self.has_outgrown_its_plan |= change.is_gt();
+    }
+
+    /// Has the same hosts hand over to a better plan.
+    pub(super) fn plan_again(&mut self) {
+        self.has_outgrown_its_plan = true;
     }
 
     pub fn ask_for_pause(&mut self, now: Instant) {
