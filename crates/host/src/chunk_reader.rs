@@ -49,17 +49,20 @@ impl ChunkReader {
         chunks.description().size_of(id).bytes()
     }
 
-    /// Reads a chunk from the disks, unless `in_memory` is that very chunk.
-    pub async fn read(&self, source: Source, in_memory: Option<Bytes>) -> Result<Bytes, ReadError> {
+    /// Whether `in_memory` is the very chunk of `source`.
+    pub async fn is_as_saved(&self, source: &Source, in_memory: Option<Bytes>) -> Result<bool, ReadError> {
+        let (Some(bytes), hash) = (in_memory, source.hash) else { return Ok(false) };
+        let is_quick = bytes.len() as u64 <= BYTES_CHECKED_IN_PLACE;
+        let check = async move { blake3::hash(&bytes) == hash };
+        Ok(if is_quick { check.await } else { self.platform.compute(check).await? })
+    }
+
+    /// Reads a chunk from the disks.
+    pub async fn read(&self, source: Source) -> Result<Bytes, ReadError> {
         let range = &source.snapshot.range;
         let is_quick = source.log.is_empty() && range.end - range.start <= BYTES_CHECKED_IN_PLACE;
         let reader = self.clone();
-        let read = async move {
-            match in_memory.filter(|bytes| blake3::hash(bytes) == source.hash) {
-                Some(bytes) => Ok(bytes),
-                None => reader.read_from_disks(&source).await,
-            }
-        };
+        let read = async move { reader.read_from_disks(&source).await };
         if is_quick { read.await } else { self.platform.compute(read).await? }
     }
 

@@ -29,7 +29,7 @@ use super::leader_link::{LeaderLink, Reporter};
 use super::vitals;
 use super::{Host, saver::Saver};
 use crate::chunk_reader::{ChunkReader, ReadError};
-use crate::recovery::recover;
+use crate::recovery::{beside_the_pass, recover};
 use crate::save_orders::SaveOrders;
 use crate::successor::Will;
 use crate::winding_up::LotControl;
@@ -201,6 +201,7 @@ impl Generation {
         let saving = async {
             let assignment = reporter.assignment.wait().await;
             unsaved.add_permits(1);
+            lots.forget_shares_up_to(assignment.saved_step);
             let has_served = early_saver.is_some();
             let mut saver = match early_saver {
                 Some(saver) => saver,
@@ -290,8 +291,12 @@ pub(super) async fn load(
     let mut reads = Vec::new();
     for source in sources {
         reads.push(async move {
-            let chunk = reader.read(source.clone(), resident.get(source.index)).await;
-            chunk.map(|chunk| resident.insert(source.index, chunk))
+            if reader.is_as_saved(source, resident.get(source.index)).await? {
+                return Ok(());
+            }
+            let read = reader.read(source.clone());
+            resident.insert(source.index, beside_the_pass(host, reader.bytes_of(source.index), read).await?);
+            Ok(())
         });
     }
     read_all(host, reads).await
@@ -306,7 +311,7 @@ async fn deliver(host: &Host, assignment: &Assignment, late: Arc<LateChunks>) ->
     {
         let late = late.clone();
         reads.push(async move {
-            let chunk = reader.read(source.clone(), None).await?;
+            let chunk = reader.read(source.clone()).await?;
             tracing::debug!(target: "hand_over", stage = "has read");
             Ok(platform.compute(async move { late.deliver(index, &chunk, hash) }).await?)
         });

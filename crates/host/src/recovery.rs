@@ -90,6 +90,30 @@ async fn leave_when_told(
     std::future::pending().await
 }
 
+/// Reads a chunk of so many `bytes` once an earlier generation's pass has room for it, or has ended.
+pub(super) async fn beside_the_pass<T>(host: &Host, bytes: u64, read: impl Future<Output = T>) -> T {
+    /// A chunk whose log is replayed is in memory so many times for a moment.
+    const COPIES_WHILE_READ: u64 = 3;
+    let Some(open) = host.winding_up.lock().as_ref().map(|it| it.control.open.clone()) else {
+        return read.await;
+    };
+    let charges = host.lots.lock().charges();
+    let mut memory = match charges.try_charge(COPIES_WHILE_READ * bytes) {
+        Some(memory) => memory,
+        None => {
+            // A replica group would go on until every host has loaded.
+            open.call_in();
+            charges.await_charge(COPIES_WHILE_READ * bytes).await
+        }
+    };
+    let chunk = read.await;
+    memory.shrink_to(bytes);
+    if let Some(winding_up) = host.winding_up.lock().as_mut() {
+        winding_up.loaded.push(memory);
+    }
+    chunk
+}
+
 /// Keeps those of the chunks in memory that this host still owns.
 fn take_over_memory(host: &Host, Assignment { sources, .. }: &Assignment) -> Resident {
     let resident = Resident::default();

@@ -61,7 +61,7 @@ impl Replay for ReplayService {
             .expect("the semaphore is never closed");
         let mut chunks = Vec::new();
         for source in sources {
-            chunks.push(reader.read(source, None).await.map_err(|error| match error {
+            chunks.push(reader.read(source).await.map_err(|error| match error {
                 ReadError::File(_, FileError::Refused(_, BlobStoreError::Damaged)) => BlobStoreError::Damaged,
                 ReadError::File(..) => BlobStoreError::Absent,
                 ReadError::Diverges(_) | ReadError::Crashed(_) => BlobStoreError::Diverges,

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::files::Peer;
 use trimtab_protocol::{Assignment, Fault, Role};
-use trimtab_train::OpenLot;
+use trimtab_train::{Charge, OpenLot};
 
 use crate::faults::link_fault;
 use crate::roll_call::{Answer, Verdict};
@@ -63,6 +63,8 @@ pub(super) struct WindingUp {
     /// The ranks without which its pass goes on.
     out: BTreeSet<usize>,
     pub task: AbortOnDropHandle<()>,
+    /// What later generations have loaded beside it.
+    pub loaded: Vec<Charge>,
 }
 
 /// The hosts of this host's replica group.
@@ -75,7 +77,7 @@ pub(super) fn own_group(role: &Role) -> impl Iterator<Item = &Peer> {
 impl WindingUp {
     pub fn begin(assignment: &Assignment, control: LotControl, task: AbortOnDropHandle<()>) -> Self {
         control.interruption.cancel();
-        Self { control, role: assignment.role.clone(), out: BTreeSet::new(), task }
+        Self { control, role: assignment.role.clone(), out: BTreeSet::new(), task, loaded: Vec::new() }
     }
 
     pub fn has_whole_layers(&self) -> bool {

@@ -24,6 +24,7 @@ mod accounting;
 mod backlog;
 mod batch;
 mod boundary;
+mod charges;
 mod context;
 mod cross_check;
 mod dealing;
@@ -53,6 +54,7 @@ mod totals;
 mod trainer;
 
 pub use boundary::Boundary;
+pub use charges::{Charge, Charges};
 pub use error::TrainError;
 pub use exec::{COMPUTE_NICE, Clocks, Compute, TIMELINE_TARGET, TaskRunner};
 pub use lots::{Lots, Notices, OUT_ONE_IN_MAX, OpenLot};

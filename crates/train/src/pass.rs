@@ -14,6 +14,7 @@ use trimtab_model::ChunkGradient;
 
 use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
+use crate::charges::GivingWay;
 use crate::context::Context;
 use crate::dealing::{Dealing, Earlier};
 use crate::exec::Peers;
@@ -48,6 +49,9 @@ struct Outcome {
     sums: Vec<Vec<PackedSum>>,
 }
 
+/// Of one bucket: the gradients that a host owns, and its part of the share.
+type Reduced = (Vec<(u32, ChunkGradient)>, Vec<PackedSum>);
+
 /// Shares out the microbatches of `step` that are not `done`.
 pub(crate) fn schedule(
     context: &Context,
@@ -81,9 +85,10 @@ impl Trainer {
         let sampling = |span| Sampling::new(context, span, training.map(|_| (step, peers.pass())));
         let (samplings, samples): (Vec<_>, _) = context.holders.spans.iter().map(sampling).unzip();
         let schedule = schedule(context, &layout, &self.speeds, step, &carried.done);
-        // The shares of an earlier pass need memory too.
-        let is_short = self.checks_many(step) || !earlier.done.0.is_empty();
-        context.spare.set_frugal(context.has_whole_layers() && training.is_some() && is_short);
+        context.spare.set_frugal(context.has_whole_layers() && training.is_some() && self.checks_many(step));
+        // An evaluation has no sums, and so has room for all that is charged.
+        let way = training.and_then(|_| self.give_way(&earlier.done));
+        training.inspect(|_| self.fit_lots(step));
         let in_flight = self.in_flight(training.map(|_| step));
         let lanes = |group: usize| {
             let counts = [schedule.microbatches_of[group].len(), in_flight];
@@ -154,7 +159,8 @@ impl Trainer {
             Some(error) = OptionFuture::from(survival.map(Survival::follow)) => Err(error),
             Some(Err(error)) = OptionFuture::from(batch.dealing.map(|it| it.listen(batch).boxed())) => Err(error),
             Some(error) = OptionFuture::from(inherit) => Err(error),
-            outcome = self.compute(batch, samples, survival) => outcome,
+            never = self.charge_beside_the_save(step), if way.is_some() => never,
+            outcome = self.compute(batch, samples, survival, way.as_ref()) => outcome,
             error = lot.wind_up(batch) => Err(error),
         };
         let Outcome { accounts, gradients, sums } = match survival.filter(|it| it.has_left()) {
@@ -192,12 +198,13 @@ impl Trainer {
         batch: &Batch<'_>,
         samples: Vec<TakenSamples>,
         survival: Option<&Survival<'_>>,
+        way: Option<&GivingWay>,
     ) -> Result<Outcome, TrainError> {
         let (Batch { context, peers, model, lot, carried, .. }, replicas) = (batch, &self.replicas);
         let is_forward_busy = self.forward_pass_needs_the_link();
 
         // Weights go out from their owners, and microbatches start on each layer as soon as it has arrived.
-        let has_weights = &SetOnce::new();
+        let [has_weights, has_room] = &[(); 2].map(|()| SetOnce::new());
         let weights = async {
             let owned = |bucket| self.state.working_copies(context, bucket);
             replicas.broadcast(context, peers, owned, model).await?;
@@ -221,7 +228,12 @@ impl Trainer {
         };
         let microbatches = async {
             match &batch.dealing {
-                Some(dealing) => dealing.run(batch, &passed).boxed().await?,
+                Some(dealing) => {
+                    // The weights travel meanwhile, and with them the last step's save begins.
+                    OptionFuture::from(way.map(|way| self.await_room(batch.step, way))).await;
+                    let _ = has_room.set(());
+                    dealing.run(batch, &passed).boxed().await?
+                }
                 None => self.stream_microbatches(batch, &passed).await?,
             }
             batch.samplings.iter().for_each(|sampling| sampling.finish());
@@ -232,8 +244,9 @@ impl Trainer {
         };
 
         let buckets = context.chunks.buckets().rev().filter(|_| batch.is_training);
-        let reduce =
-            |bucket: Bucket| self.reduce(batch, bucket, (has_weights, &passes[bucket.index()]), survival);
+        let reduce = |bucket: Bucket| {
+            self.reduce(batch, bucket, ([has_weights, has_room], &passes[bucket.index()]), survival)
+        };
         let reductions = try_join_all(buckets.map(reduce));
         let own_part = async {
             let (_, (), (), reduced) =
@@ -315,14 +328,15 @@ impl Trainer {
         &self,
         batch: &Batch<'_>,
         bucket: Bucket,
-        (has_weights, passes): (&SetOnce<()>, &Semaphore),
+        ([has_weights, has_room], passes): ([&SetOnce<()>; 2], &Semaphore),
         survival: Option<&Survival<'_>>,
-    ) -> Result<(Vec<(u32, ChunkGradient)>, Vec<PackedSum>), TrainError> {
+    ) -> Result<Reduced, TrainError> {
         let (Batch { context, peers, model, lot, .. }, replicas) = (batch, &self.replicas);
         let reserve = async {
             if batch.dealing.is_some_and(|it| it.adds_to(context, bucket)) {
                 // Until then the last step's update may have that memory.
                 has_weights.wait().await;
+                has_room.wait().await;
                 replicas.reserve_sums(context, model, bucket).await;
             }
             pending().await
@@ -346,18 +360,42 @@ impl Trainer {
             let mut packed = if is_kept { sums.pack(context).await } else { Vec::new() };
             let of_share = if survival.is_some() { std::mem::take(&mut packed) } else { Vec::new() };
             let to_owners = async {
-                tokio::select! {
+                let gradients = tokio::select! {
                     biased;
-                    Some(()) = OptionFuture::from(survival.map(Survival::wound_up)) => Ok(Vec::new()),
-                    gradients = replicas.reduce(context, peers, sums) => gradients,
-                }
+                    Some(()) = OptionFuture::from(survival.map(Survival::wound_up)) => Vec::new(),
+                    gradients = replicas.reduce(context, peers, sums) => gradients?,
+                };
+                self.reopen_if_wound_up(batch, bucket, (gradients, of_share), survival).await
             };
             let seal = async {
                 replicas.check(context, model, bucket).await.map(|()| lot.seal(batch, bucket, packed))
             };
-            Ok((try_join(lot.unless_cut_off(batch, to_owners), seal).await?.0, of_share))
+            Ok(try_join(lot.unless_cut_off(batch, to_owners), seal).await?.0)
         };
         Ok(try_join(reduce, replicas.prepare_check(context, model, bucket)).await?.0)
+    }
+
+    /// Until the pass is complete, replays may add to a bucket whose sums have left. New sums would not fit beside its part of the
+    /// share, so that becomes its sums again.
+    async fn reopen_if_wound_up(
+        &self,
+        batch: &Batch<'_>,
+        bucket: Bucket,
+        (gradients, of_share): Reduced,
+        survival: Option<&Survival<'_>>,
+    ) -> Result<Reduced, TrainError> {
+        let Batch { context, model, dealing, .. } = *batch;
+        let Some((survival, dealing)) = survival.zip(dealing) else { return Ok((gradients, of_share)) };
+        tokio::select! {
+            biased;
+            _ = dealing.handed_in.wait() => return Ok((gradients, of_share)),
+            () = survival.wound_up() => drop(gradients),
+        }
+        if dealing.is_gone(context.rank) || of_share.is_empty() {
+            return Ok((Vec::new(), of_share));
+        }
+        self.replicas.add_sums(context, model, bucket, context.rank, of_share).await?;
+        Ok(Reduced::default())
     }
 
     /// Whether the last step's copies should wait until after the forward pass, and not only for the weights. A save

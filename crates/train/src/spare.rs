@@ -4,7 +4,9 @@
 //! borrow that room, and are dropped when a chunk needs it. Postponed gradients borrow it too, so that a host which has fallen
 //! behind holds up no other. Those cannot be dropped, so the host takes fewer visits until it has added them.
 //!
-//! Invariant: what is held, kept and lent adds up to no more than the budget, as long as visits keep to their rooms.
+//! What is set aside for [charges](crate::charges) comes out of the same budget, and so makes the rooms smaller if it must.
+//!
+//! Invariant: what is held, kept, lent and set aside adds up to no more than the budget, as long as visits keep to their rooms.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,11 +30,15 @@ struct State {
     free_bytes: i128,
     /// What is left for activations that need not be recomputed. Those cannot be dropped.
     storable_bytes: u64,
-    /// The budget, less those activations and what is lent.
+    /// The budget, less those activations and what is lent or set aside.
     unspent_bytes: i128,
     /// What the host's visits need at least, including those that hold nothing yet.
     promised_bytes: u64,
     lent_bytes: u64,
+    aside_bytes: u64,
+    /// What its visits need at least when all of its rooms are full, and when it has one in each layer.
+    rooms_bytes: u64,
+    visit_bytes: u64,
     /// The allowance that postponed gradients want. So much stays free for the next visits.
     wanted_bytes: u64,
     is_frugal: bool,
@@ -42,9 +48,30 @@ struct State {
 }
 
 impl State {
-    /// Without a loan, the plan has room for all visits and for all that may be stored.
+    /// Unless some is lent or set aside, the plan has room for all visits and for all that may be stored.
     fn can_spend(&self, bytes: u64) -> bool {
-        self.lent_bytes == 0 || self.unspent_bytes >= (self.promised_bytes + bytes).into()
+        // Rooms that have shrunk cannot hold the window, so the oldest run will overdraw.
+        let overdraft_bytes = if self.leaves_the_rooms(0) { 0 } else { self.visit_bytes };
+        self.lent_bytes == 0 && self.aside_bytes == 0
+            || self.unspent_bytes >= (self.promised_bytes + bytes + overdraft_bytes).into()
+    }
+
+    /// Whether all rooms can be filled beside what is set aside, and so many more `bytes`.
+    fn leaves_the_rooms(&self, bytes: u64) -> bool {
+        self.aside_bytes == 0 || self.unspent_bytes >= (self.rooms_bytes + bytes).into()
+    }
+
+    /// Returns the kept values that have had to go, to be freed without the lock.
+    fn make_room(&mut self) -> Vec<Arc<[ExpertUnits]>> {
+        let mut dropped = Vec::new();
+        // The newest would have had their room the longest.
+        while self.free_bytes < 0
+            && let Some((_, (units, bytes))) = self.kept.pop_last()
+        {
+            self.free_bytes += i128::from(bytes);
+            dropped.push(units);
+        }
+        dropped
     }
 }
 
@@ -72,7 +99,8 @@ impl Spare {
         let postponed_bytes = placement.postponed_bytes(job, rank);
         match holders.budget(rank) {
             Some(it) => {
-                let spare = Self::with(it.activation_bytes, it.stored_bytes);
+                let spare =
+                    Self::with(it.activation_bytes, it.stored_bytes).in_rooms(it.rooms_bytes, it.visit_bytes);
                 let allowance = match postponed_bytes_wanted(job) {
                     0 => Allowance::new(0),
                     wanted_bytes => spare.lend_to(it.postponed_bytes, wanted_bytes),
@@ -93,6 +121,33 @@ impl Spare {
         })
     }
 
+    fn in_rooms(self: Arc<Self>, rooms_bytes: u64, visit_bytes: u64) -> Arc<Self> {
+        let mut state = self.state.lock();
+        (state.rooms_bytes, state.visit_bytes) = (rooms_bytes, visit_bytes);
+        drop(state);
+        self
+    }
+
+    /// Whether so many `bytes` in all leave the visits that the host has now, at least one, and a `share` of its rooms.
+    pub fn can_set_aside(&self, bytes: u64, share: f64) -> bool {
+        let state = self.state.lock();
+        let rooms_bytes = (state.rooms_bytes as f64 * share) as u64;
+        let needed_bytes = rooms_bytes.max(state.promised_bytes.max(state.visit_bytes) + state.visit_bytes);
+        bytes == 0
+            || state.unspent_bytes + i128::from(state.aside_bytes)
+                >= i128::from(bytes) + i128::from(needed_bytes)
+    }
+
+    /// From now on so many `bytes` in all are set aside.
+    pub fn set_aside(&self, bytes: u64) {
+        let mut state = self.state.lock();
+        let more_bytes = i128::from(bytes) - i128::from(std::mem::replace(&mut state.aside_bytes, bytes));
+        state.free_bytes -= more_bytes;
+        state.unspent_bytes -= more_bytes;
+        let _dropped = state.make_room();
+        drop(state);
+    }
+
     fn lend_to(self: &Arc<Self>, own_bytes: u64, wanted_bytes: u64) -> Arc<Allowance> {
         self.state.lock().wanted_bytes = wanted_bytes;
         Allowance::with_lender(own_bytes, self.clone())
@@ -103,7 +158,7 @@ impl Spare {
         self.state.lock().promised_bytes = bytes;
     }
 
-    /// Whether its loans leave room for another visit of so many `bytes`.
+    /// Whether its loans and charges leave room for another visit of so many `bytes`.
     pub fn can_promise(&self, bytes: u64) -> bool {
         self.state.lock().can_spend(bytes)
     }
@@ -121,19 +176,14 @@ impl Spare {
 
     /// Makes room for a token chunk that needs `least_bytes`, and `stored_bytes` more unless it recomputes.
     pub fn hold(self: &Arc<Self>, [least_bytes, stored_bytes]: [u64; 2]) -> Held {
-        let (mut state, mut dropped) = (self.state.lock(), Vec::new());
+        let mut state = self.state.lock();
         let stored_bytes = Some(stored_bytes)
-            .filter(|&it| it <= state.storable_bytes && state.can_spend(it) && !state.is_frugal);
+            .filter(|&it| it <= state.storable_bytes && state.can_spend(it) && !state.is_frugal)
+            .filter(|&it| state.leaves_the_rooms(it));
         state.unspent_bytes -= i128::from(stored_bytes.unwrap_or(0));
         state.storable_bytes -= stored_bytes.unwrap_or(0);
         state.free_bytes -= i128::from(least_bytes + stored_bytes.unwrap_or(0));
-        // The newest would have had their room the longest.
-        while state.free_bytes < 0
-            && let Some((_, (units, bytes))) = state.kept.pop_last()
-        {
-            state.free_bytes += i128::from(bytes);
-            dropped.push(units);
-        }
+        let _dropped = state.make_room();
         drop(state);
         Held { spare: self.clone(), least_bytes, stored_bytes }
     }
@@ -243,6 +293,23 @@ mod tests {
         assert!(postpone(41).is_none() && postpone(40).is_some());
         spare.set_frugal(true);
         assert!(postpone(6).is_none());
+    }
+
+    #[test]
+    fn what_is_set_aside_takes_kept_values_then_stored_activations_and_then_rooms() {
+        let spare = Spare::with(100, 40).in_rooms(60, 20);
+        let kept = spare.keep(90, || Arc::new([])).unwrap();
+        spare.set_aside(30);
+        assert!(kept.units().is_none());
+        assert_eq!([11, 10].map(|stored| spare.hold([20, stored]).must_recompute()), [true, false]);
+        spare.promise(40);
+        assert!(spare.can_promise(20) && spare.can_set_aside(40, 0.0) && !spare.can_set_aside(41, 0.0));
+        spare.promise(0);
+        assert!(spare.can_set_aside(40, 1.0) && !spare.can_set_aside(41, 1.0));
+        spare.set_aside(60);
+        assert!(spare.can_promise(20) && !spare.can_promise(21) && !spare.can_set_aside(61, 0.0));
+        spare.set_aside(0);
+        assert_eq!((spare.free_bytes(), spare.hold([20, 40]).must_recompute()), (100, false));
     }
 
     #[test]

@@ -35,6 +35,8 @@ pub struct Aim {
     /// The phases that each host has entered since rank 0 last began a step.
     pub phases: BTreeMap<Node, Vec<Phase>>,
     pub survivals: Survivals,
+    /// How often a pass has waited for the memory of the last step's share.
+    pub memory_waits: usize,
     /// For each host of whole layers, the fewest replicas that any of its layers had when its last pass began.
     pub fewest_replicas: BTreeMap<Node, usize>,
 }
@@ -91,6 +93,7 @@ impl<S: Subscriber> Layer<S> for Markers {
                 let count = format!("{value:?}").parse::<usize>().ok();
                 self.0.lock().fewest_replicas.extend(running().map(|life| life.node).zip(count));
             }
+            "waits_for_memory_in" => self.0.lock().memory_waits += 1,
             "stage" => is_stage = true,
             "may_leave" => self.0.lock().let_go.extend(running().map(|life| life.node)),
             _ => {}

@@ -144,6 +144,12 @@ impl Chunks {
         self.description.size_of(self.id(chunk)).parameters
     }
 
+    /// The weights in any chunk that get a gradient.
+    pub fn trained_parameters(&self, chunk: u32) -> u64 {
+        let Some(Content::Model(id)) = self.get(chunk) else { return 0 };
+        self.description.size_of(id).trained_parameters() as u64
+    }
+
     /// Whether a chunk holds frozen weights.
     pub fn is_frozen(&self, chunk: u32) -> bool {
         matches!(self.get(chunk), Some(Content::Model(id)) if self.description.size_of(id).is_frozen())

@@ -1,6 +1,6 @@
 //! What a plan needs of a host's memory, and how much speed a job gives up to fit.
 //!
-//! Memory does not depend on `tokens_per_step`, apart from the drop records: a host holds only the microbatches that
+//! Memory does not depend on `tokens_per_step`, apart from the drop records and the steward's book: a host holds only the microbatches that
 //! are in flight.
 
 use std::collections::BTreeSet;
@@ -11,7 +11,7 @@ use trimtab_numerics::wire::RowFormat;
 use super::cost::wire_bytes_per_parameter;
 use super::group_shape::{GroupShape, Holding};
 use super::owners::StateSizes;
-use super::saving::packed_gradient_bytes;
+use super::saving::{packed_gradient_bytes, packed_gradient_bytes_max};
 use super::stragglers::{LIMITED_TOKEN_SHARE, TOKEN_SHARE_MAX};
 use super::whole_layers::{LayerBytes, WAITING_GRADIENTS};
 use super::{MemoryPlan, SavePlan, WholeLayers};
@@ -20,8 +20,15 @@ use crate::{BatchLayout, Job};
 /// A plan's memory has room for the cross-check of one unit in this many.
 pub const PLANNED_ONE_IN_MIN: u64 = 32;
 /// A plan that spends memory on speed leaves a little room for a wrong estimate. A job that passes its limit all the
-/// same starts again with the leanest plan.
+/// same starts again with a leaner plan.
 pub(super) const PLANNED_SHARE: f64 = 0.95;
+/// What a host holds beside its pass may take a third of that room, so that a small share costs no speed.
+const UNPLANNED_ONE_IN: u64 = 64;
+/// In the steward's book, for one microbatch in one layer: its entries, and in those each expert's rooms and demands.
+const BOOK_BYTES_PER_PLACE: u64 = 768;
+const BOOK_BYTES_PER_EXPERT: u64 = 24;
+/// There too, what the steering of a partition's balance group knows of each expert.
+const PROGRESS_BYTES_PER_EXPERT: u64 = 416;
 /// The tokens of the fastest of hosts that are meant to be alike, over an even share.
 const TOKEN_SHARE_USUAL_MAX: f64 = 1.2;
 /// The program, its sockets and its buffers.
@@ -54,11 +61,22 @@ impl super::Placement {
     /// The memory in which `rank` may keep what it could compute again. It lies beyond the most that the plan may need,
     /// leaves a quarter of the host's memory to the allocator, and is no more than the estimate.
     pub fn spare_bytes(&self, rank: usize) -> u64 {
-        let expected_bytes = self.parallelism.memory_bytes;
-        let most_bytes = (expected_bytes as f64 * TOKEN_SHARE_MAX / TOKEN_SHARE_USUAL_MAX) as u64;
-        let spare_bytes =
-            (self.hosts[rank].memory_bytes / 4 * 3).saturating_sub(most_bytes).min(expected_bytes);
-        if self.parallelism.memory.recompute { 0 } else { spare_bytes }
+        let spare_bytes = (self.hosts[rank].memory_bytes / 4 * 3).saturating_sub(self.most_bytes());
+        if self.parallelism.memory.recompute { 0 } else { spare_bytes.min(self.parallelism.memory_bytes) }
+    }
+
+    /// What `rank` may hold beside a pass before that must give way.
+    pub fn unplanned_bytes(&self, rank: usize) -> u64 {
+        let memory_bytes = self.hosts[rank].memory_bytes;
+        let used_bytes =
+            self.most_bytes().saturating_add(self.spare_bytes(rank) + self.parallelism.delivery_bytes);
+        let unused_bytes = ((memory_bytes as f64 * PLANNED_SHARE) as u64).saturating_sub(used_bytes);
+        // Whole layers have a budget for all that is left.
+        memory_bytes / UNPLANNED_ONE_IN + if self.parallelism.has_whole_layers() { 0 } else { unused_bytes }
+    }
+
+    fn most_bytes(&self) -> u64 {
+        (self.parallelism.memory_bytes as f64 * TOKEN_SHARE_MAX / TOKEN_SHARE_USUAL_MAX) as u64
     }
 
     /// The longest interval of a pipeline for which all of these `ranks` have room, over an even one.
@@ -72,6 +90,21 @@ impl super::Placement {
 /// A host begins no further microbatch while the next rank has more of its cross-check's samples than this to compute.
 pub fn unsettled_bytes_max(model: &ModelDescription) -> usize {
     (2 * size_of::<i16>() * model.expert.parameters).max(8 << 20)
+}
+
+/// The most that the steward of whole layers notes of one pass's routing.
+pub fn book_bytes(job: &Job) -> u64 {
+    let (model, mut most_bytes) = (job.description(), 0);
+    for layout in job.spec.batch_layouts() {
+        let (experts, groups) = (model.experts as u64, layout.balance_groups as u64);
+        let bias_bytes = layout.rounds as u64 * groups * F32_BYTES * (experts + 2);
+        let place_bytes = BOOK_BYTES_PER_PLACE + experts * BOOK_BYTES_PER_EXPERT + bias_bytes;
+        // A partition of one microbatch hands on no progress.
+        let partitions = if layout.microbatches > layout.partitions { layout.partitions as u64 } else { 0 };
+        let progress_bytes = partitions * groups * experts * PROGRESS_BYTES_PER_EXPERT;
+        most_bytes = most_bytes.max(layout.microbatches as u64 * place_bytes + progress_bytes);
+    }
+    model.moe_layers() as u64 * most_bytes
 }
 
 /// One host's part of a job.
@@ -340,8 +373,10 @@ impl<'a> MemoryModel<'a> {
             }
         };
         let layers = Vec::from_iter((0..=head).map(of_layer));
-        // The update has the memory of the sums, of which a host has at least those of the smallest layer.
-        let sums_bytes = (0..=head).map(|layer| layers[layer].replica / 2).min().unwrap_or(0);
+        // The update has the memory of the sums, less the share that they have become. A host has at least the smallest layer's.
+        let freed = (SUM_BYTES as f64 - packed_gradient_bytes_max(&self.job.spec))
+            / (SUM_BYTES + self.copy_bytes()) as f64;
+        let sums_bytes = layers.iter().map(|it| (it.replica as f64 * freed) as u64).min().unwrap_or(0);
         let waiting_bytes = owner.save_bytes + 2 * unsettled_bytes_max(model) as u64;
         let gradients = (WAITING_GRADIENTS + hosts / head).min(layout.microbatches) as u64;
         // The owned gradients arrive while the line drains, and so take over the memory of its activations.
@@ -349,7 +384,9 @@ impl<'a> MemoryModel<'a> {
             + gradients * tokens * (F32_BYTES * hidden + row_bytes)
             + waiting_bytes.max(owner.weights * SUM_BYTES / 2);
         WholeLayers {
+            // Any host may become the steward.
             host_bytes: owner.lasting_bytes
+                + book_bytes(self.job)
                 + owner.copy_bytes
                 + pass_bytes.max(owner.update_bytes.saturating_sub(sums_bytes)),
             thread_bytes: self.thread_scratch_bytes() + model.expert_weights_bytes,

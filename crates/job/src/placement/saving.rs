@@ -35,11 +35,17 @@ pub(super) fn finer_gradient_bytes(spec: &JobSpec) -> f64 {
 }
 
 /// The length of one weight's packed gradient sum.
-pub(super) fn packed_gradient_bytes(spec: &JobSpec) -> f64 {
+pub fn packed_gradient_bytes(spec: &JobSpec) -> f64 {
     match spec.rounds_nothing() {
         true => LOGGED_BYTES_PER_PARAMETER_EXACT,
         false => LOGGED_BYTES_PER_PARAMETER + finer_gradient_bytes(spec),
     }
+}
+
+/// The same at its longest. A step that is redone with finer scales fills nearly all the bits of its sums.
+pub(super) fn packed_gradient_bytes_max(spec: &JobSpec) -> f64 {
+    let refines = spec.rounds_nothing() || spec.small_gradients_count();
+    if refines { size_of::<i32>() as f64 } else { packed_gradient_bytes(spec) }
 }
 
 /// The disk space that all stable hosts together need for `job` while it runs on spot hosts.

@@ -111,6 +111,10 @@ pub struct Budget {
     pub activation_bytes: u64,
     /// The part of that for activations that it would otherwise recompute.
     pub stored_bytes: u64,
+    /// The part that its rooms need when they are full, and that one microbatch in each needs.
+    pub rooms_bytes: u64,
+    /// See [`Self::rooms_bytes`].
+    pub visit_bytes: u64,
 }
 
 /// All that decides the cuts, apart from the hosts' speeds and loads.
@@ -236,8 +240,11 @@ impl Setting<'_> {
         left -= postponed_bytes;
         let usual_stored = self.usual_bytes(line, position, |it| it.stored) as u64;
         shares[1..].iter().for_each(|&(layer, _)| load(layer, &mut left, usual_stored));
+        let rooms_bytes = self.most_bytes(&rooms, |it| it.microbatch);
         Budget {
-            activation_bytes: self.most_bytes(&rooms, |it| it.microbatch) + left,
+            activation_bytes: rooms_bytes + left,
+            rooms_bytes,
+            visit_bytes: rooms.keys().map(|&layer| layers[layer].microbatch).sum(),
             stored_bytes: self.most_bytes(&rooms, |it| it.stored).min(left),
             rooms,
             unloaded_layers,

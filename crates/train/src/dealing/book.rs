@@ -31,6 +31,21 @@ pub(crate) enum Entry {
 #[derive(Default)]
 pub(crate) struct Book(watch::Sender<Pages>);
 
+/// The entries of a pass that has ended.
+pub(crate) struct Routes(BTreeMap<(Place, Entry), Bytes>);
+
+impl Routes {
+    pub fn bytes(&self) -> u64 {
+        /// Its key, its handle and its part of the tree.
+        const BYTES_PER_ENTRY: usize = 128;
+        self.0.values().map(|bytes| (BYTES_PER_ENTRY + bytes.len()) as u64).sum()
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        encode(&self.0)
+    }
+}
+
 #[derive(Default)]
 struct Pages {
     entries: BTreeMap<(Place, Entry), Bytes>,
@@ -84,8 +99,9 @@ impl Book {
         known.try_for_each(|(&key, bytes)| send(peers, holder, key, bytes.clone()))
     }
 
-    pub fn to_bytes(&self) -> Bytes {
-        encode(&self.0.borrow().entries)
+    /// Call it once nothing more is read or written.
+    pub fn close(&self) -> Routes {
+        Routes(self.0.send_replace(Pages::default()).entries)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, TrainError> {

@@ -8,7 +8,7 @@
 //!   span lacks the microbatch. So the lists of the hosts that are not out are disjoint, whenever others hear of a loss.
 //! - The ledger is complete only when no span lacks anything.
 //! - The oldest microbatch that has never ended is in flight or next, waits for no later one, and may overdraw a replica's
-//!   room. So a pass cannot deadlock, however much room it has lost.
+//!   room. Until it is in flight, the oldest replay may. So a pass cannot deadlock, however much room it has lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -211,7 +211,9 @@ impl Ledger {
 
     /// Whether a run that finds no room may take some all the same.
     pub fn may_overdraw(&self, run: Run) -> bool {
-        self.microbatches.iter().position(|it| !it.has_ended) == Some(run.microbatch)
+        let oldest = self.microbatches.iter().position(|it| !it.has_ended);
+        oldest.filter(|it| self.running.contains(it)).or(self.running.first().copied())
+            == Some(run.microbatch)
     }
 
     pub fn has_all(&self, span: usize) -> bool {

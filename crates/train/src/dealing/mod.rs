@@ -36,7 +36,7 @@ use trimtab_job::BatchLayout;
 use trimtab_job::placement::{Bucket, MachineSpeeds, Replica};
 
 pub(crate) use bids::Standing;
-pub(crate) use book::Entry;
+pub(crate) use book::{Entry, Routes};
 pub(crate) use steward::STEWARD;
 pub(crate) use units::Units;
 pub(crate) use visit::Visit;
@@ -96,6 +96,8 @@ struct Span {
     replicas: Vec<Replica>,
     /// This host's place among them.
     position: Option<usize>,
+    /// Whether an earlier pass has left nothing to add to it.
+    is_done: bool,
     /// This host's visits that add to it, once it has every microbatch.
     visits: SetOnce<usize>,
 }
@@ -130,7 +132,8 @@ impl Dealing {
         let span = |layers: &Range<usize>| {
             let replicas = context.replicas(layers.start, step);
             let position = replicas.iter().position(|it| it.rank == context.rank);
-            Span { layers: layers.clone(), position, replicas, visits: SetOnce::new() }
+            let is_done = done.of(layers.start).len() == layout.microbatches;
+            Span { layers: layers.clone(), position, replicas, is_done, visits: SetOnce::new() }
         };
         let spans = Vec::from_iter(context.holders.spans.iter().map(|it| span(&it.layers)));
         let own = spans.iter().filter(|span| span.position.is_some());
@@ -249,8 +252,9 @@ impl Dealing {
 
     /// Whether this host's visits may add to a bucket.
     pub fn adds_to(&self, context: &Context, bucket: Bucket) -> bool {
-        let mut layers = layers_adding_to(context.model(), bucket);
-        layers.any(|layer| self.spans[context.holders.span_of(layer)].position.is_some())
+        let mut spans =
+            layers_adding_to(context.model(), bucket).map(|it| &self.spans[context.holders.span_of(it)]);
+        spans.any(|span| span.position.is_some() && !span.is_done)
     }
 
     /// How often this host's visits pass a bucket. That is known once their spans have every microbatch.
@@ -273,8 +277,8 @@ impl Dealing {
     }
 
     /// On the steward: its book, and how many runs have been replays.
-    pub fn routes_and_replays(&self) -> (Option<Bytes>, usize) {
-        self.steward.as_ref().map_or((None, 0), |steward| (Some(self.book.to_bytes()), steward.replays()))
+    pub fn routes_and_replays(&self) -> (Option<Routes>, usize) {
+        self.steward.as_ref().map_or((None, 0), |steward| (Some(self.book.close()), steward.replays()))
     }
 
     /// What is in the sums that have been taken away.

@@ -40,6 +40,11 @@ impl Units {
         (0..microbatches as u32).filter(|it| !layers.iter().all(|done| done.contains(it))).count()
     }
 
+    /// Whether nothing is left to add to a bucket.
+    pub fn has_all(&self, model: &ModelDescription, bucket: Bucket, microbatches: usize) -> bool {
+        layers_adding_to(model, bucket).all(|layer| self.of(layer).len() == microbatches)
+    }
+
     /// Whether a pass can add what these lists lack. A visit adds to all layers of its span, or to none.
     pub fn suit_the_spans(&self, holders: &Holders) -> bool {
         let is_alike = |layers: &Range<usize>| layers.clone().all(|it| self.of(it) == self.of(layers.start));

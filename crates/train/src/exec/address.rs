@@ -101,6 +101,9 @@ pub(crate) enum Address {
     HiddenGradients(Place),
     /// The receiver of the hidden states has them.
     Arrived(Place),
+    /// The length of a stripe, from a host that leaves, and whether the heir has room for it.
+    StripeOffer,
+    StripeAnswer,
     /// Part of the share of a host that leaves.
     Stripe,
     /// An heir has that.
@@ -167,6 +170,8 @@ impl Address {
             Self::Bid { at, attempt } => (47, within(at, attempt)),
             Self::Grant(at) => (48, within(at, 0)),
             Self::Overdraft { at, attempt } => (61, within(at, attempt)),
+            Self::StripeOffer => (58, [0; 3]),
+            Self::StripeAnswer => (59, [0; 3]),
             Self::Stripe => (60, [0; 3]),
             Self::Receipt => (62, [0; 3]),
             Self::Released => (63, [0; 3]),

@@ -34,6 +34,8 @@ impl Address {
             | Self::Bid { .. }
             | Self::Grant(_)
             | Self::Overdraft { .. }
+            | Self::StripeOffer
+            | Self::StripeAnswer
             | Self::Receipt
             | Self::Released
             | Self::UpdateResult { .. }

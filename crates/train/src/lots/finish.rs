@@ -16,10 +16,10 @@ use super::PassKey;
 use super::share::{Counted, Held, Shares};
 use crate::accounting::Accounts;
 use crate::context::Context;
-use crate::dealing::{Earlier, STEWARD, Units};
+use crate::dealing::{Earlier, Routes, STEWARD, Units};
 use crate::error::garbled;
-use crate::exec::{Address, Peers, Phase, Task, URGENT};
-use crate::replicas::{PackedSum, add_packed_gradient};
+use crate::exec::{Address, Peers, Phase, Task, URGENT, decode, encode};
+use crate::replicas::{PackedSum, add_packed_gradient, pack_gradient};
 use crate::state::Gradients;
 use crate::{TrainError, Trainer};
 
@@ -42,7 +42,7 @@ impl Trainer {
         key: PassKey,
     ) -> Result<Option<(Accounts, Gradients)>, TrainError> {
         self.shares.0.retain(|it| it.label.key.step >= key.step);
-        let shares = Shares(self.shares.0.extract_if(.., |it| it.label.key == key).collect());
+        let mut shares = Shares(self.shares.0.extract_if(.., |it| it.label.key == key).collect());
         let (mut done, context, microbatches) = (Units::default(), &self.context, self.layout.microbatches);
         shares.0.iter().for_each(|it| done.extend(&it.label.units));
         let lacking = done.lacking(context.model(), microbatches);
@@ -54,15 +54,63 @@ impl Trainer {
         }
         tracing::debug!(target: "step", rank = context.rank, has_all_shares = lacking == 0);
         shares.own().next_back().inspect(|held| context.pool.timer.add(held.spent));
+        let replayed = shares.replayed();
         let (accounts, gradients) = match router.filter(|_| lacking > 0) {
             Some(router) => {
                 let routes = self.routes_from(router).await?;
-                self.training_pass(key, Earlier { done, routes }).await?
+                let crowding = self.take_crowding_shares(&mut shares, &done).await?;
+                self.pass_without(crowding, key, Earlier { done, routes }).await?
             }
             None => self.no_pass().await?,
         };
-        self.carried_microbatches = microbatches.saturating_sub(lacking + shares.replayed());
+        self.carried_microbatches = microbatches.saturating_sub(lacking + replayed);
         self.add_shares(&shares, accounts, gradients).await.map(Some)
+    }
+
+    /// Takes out the `shares` of the hosts that have no room for them beside a pass.
+    async fn take_crowding_shares(&self, shares: &mut Shares, done: &Units) -> Result<Shares, TrainError> {
+        let has_room = self.give_way(done).is_none_or(|way| way.has_room());
+        let answers = self.peers.communicator().all_gather(encode(&has_room)).await?;
+        let answers = answers.iter().enumerate().map(|(rank, answer)| decode(rank, answer));
+        let have_room: Vec<bool> = answers.collect::<Result<_, _>>()?;
+        Ok(Shares(shares.0.extract_if(.., |it| !have_room[it.rank]).collect()))
+    }
+
+    /// Runs a pass once the `crowding` shares have gone to their owners, and adds them to its result. They then outlive no further loss.
+    async fn pass_without(
+        &mut self,
+        crowding: Shares,
+        key: PassKey,
+        earlier: Earlier,
+    ) -> Result<(Accounts, Gradients), TrainError> {
+        if crowding.0.is_empty() {
+            return self.training_pass(key, earlier).await;
+        }
+        let (accounts, gradients) = self.no_pass().await?;
+        let (early_accounts, early_sums) = self.add_shares(&crowding, accounts, gradients).await?;
+        let lots = self.context.keeper.as_ref().expect("it has kept shares").lots.clone();
+        if crowding.own().next().is_some() {
+            tracing::debug!(target: "step", rank = self.context.rank, "its shares have gone to their owners early");
+            lots.forget_shares_of(key);
+        }
+        drop(crowding);
+        let task = Task { phase: Phase::Exchange, priority: URGENT, name: "add gradients", index: 0 };
+        let early_sums =
+            self.context.pool.map(task, early_sums.into_values().collect(), |it| pack_gradient(&it)).await;
+        let _memory = lots.charges().charge(early_sums.iter().map(|it| it.len() as u64).sum());
+        // A share takes its memory until the last owner has it.
+        self.peers.communicator().all_reduce(&mut []).await?;
+
+        let (mut accounts, gradients) = self.training_pass(key, earlier).await?;
+        add_accounts(&mut accounts, &early_accounts);
+        let (context, rank) = (&self.context, self.context.rank);
+        let with_length = |(chunk, sum)| (chunk, sum, context.chunks.parameters(chunk));
+        let add = |((chunk, mut sum, parameters), early): ((u32, ChunkGradient, usize), Bytes)| {
+            add_packed_gradient(&mut sum, parameters, &early).map(|()| (chunk, sum)).ok_or(())
+        };
+        let sums = Vec::from_iter(gradients.into_iter().map(with_length).zip(early_sums));
+        let corrupt = |()| TrainError::Corrupt { rank, what: "a gradient sum".to_owned() };
+        Ok((accounts, context.pool.try_map(task, sums, add).await.map_err(corrupt)?.into_iter().collect()))
     }
 
     /// Brings the routes that a share has to the steward.
@@ -72,7 +120,7 @@ impl Trainer {
     ) -> Result<Option<Bytes>, TrainError> {
         let (peers, address) = (self.peers.next_pass(), Address::CarriedLedger { part: 0 });
         if let Some(Held { share, .. }) = held {
-            peers.send(STEWARD, address, Vec::from_iter(share.routes.clone()))?;
+            peers.send(STEWARD, address, Vec::from_iter(share.routes.as_ref().map(Routes::to_bytes)))?;
         }
         if peers.rank() != STEWARD {
             return Ok(None);
@@ -133,13 +181,15 @@ impl Trainer {
         };
         try_join_all(Vec::from_iter(arrivals.into_iter().map(receive))).await?;
 
-        for own in shares.own().map(|held| &held.share.accounts) {
-            accounts.units.extend(&own.units);
-            accounts.merge(own);
-            accounts.loads.iter_mut().zip(&own.loads).for_each(|(load, rows)| *load += rows);
-        }
+        shares.own().for_each(|held| add_accounts(&mut accounts, &held.share.accounts));
         Ok((accounts, sums.iter().map(|(&chunk, sum)| (chunk, std::mem::take(&mut *sum.lock()))).collect()))
     }
+}
+
+fn add_accounts(accounts: &mut Accounts, more: &Accounts) {
+    accounts.units.extend(&more.units);
+    accounts.merge(more);
+    accounts.loads.iter_mut().zip(&more.loads).for_each(|(load, rows)| *load += rows);
 }
 
 /// Every owner of one of the bucket's chunks gets a message, which may be empty.

@@ -1,7 +1,7 @@
 //! How a host that has a notice hands in its share, so that only the microbatches in its hands run again.
 //!
 //! One link is too slow for a layer's sums within a notice, so they are cut into *stripes* for a few *heirs*. Each keeps its
-//! stripe as a share of its own.
+//! stripe as a share of its own. A host that has no room for one refuses it, and another is asked.
 //!
 //! Invariant: stripes count only if the steward has heard that all of them arrived, and only for as long as all heirs are there.
 
@@ -15,17 +15,18 @@ use serde::{Deserialize, Serialize};
 use trimtab_job::placement::Bucket;
 
 use super::{PassKey, Share, Survival};
-use crate::TrainError;
 use crate::accounting::Accounts;
 use crate::batch::Batch;
 use crate::dealing::Dealing;
 use crate::error::garbled;
 use crate::exec::{Address, decode, encode};
 use crate::replicas::PackedSum;
-use crate::spare::Held;
+use crate::{Charge, TrainError};
 
 /// The median pair of hosts carries about a quarter of what one host's link does.
 const HEIRS_MAX: usize = 4;
+/// An heir with less of its rooms would slow the line for longer than the leaver's microbatches take to run again.
+const ROOMS_LEFT_MIN: f64 = 0.5;
 
 /// Says that a share is one of so many, of which none may count without the others.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -37,7 +38,7 @@ pub(crate) struct Stripe {
 
 /// The stripes that have come to this host, by the rank that has sent each, with their memory.
 #[derive(Default)]
-pub(crate) struct Inherited(Mutex<Vec<(usize, Share, Held)>>);
+pub(crate) struct Inherited(Mutex<Vec<(usize, Share, Charge)>>);
 
 impl Inherited {
     /// Takes in what leavers send. It ends only with an error.
@@ -61,6 +62,13 @@ impl Inherited {
 
     async fn receive_from(&self, batch: &Batch<'_>, from: usize, key: PassKey) -> Result<(), TrainError> {
         let Batch { context, peers, .. } = batch;
+        let bytes = peers.receive_value(from, Address::StripeOffer).await?;
+        let memory = context
+            .keeper
+            .as_ref()
+            .and_then(|keeper| keeper.lots.charges().charge_if_it_leaves(ROOMS_LEFT_MIN, bytes));
+        peers.send(from, Address::StripeAnswer, vec![encode(&memory.is_some())])?;
+        let Some(memory) = memory else { return Ok(()) };
         let message = peers.receive(from, Address::Stripe).await?;
         let (head, packed) = message.split_first().ok_or_else(|| garbled(from))?;
         let (stripe, accounts): (Stripe, Accounts) = decode(from, head)?;
@@ -69,7 +77,6 @@ impl Inherited {
             let is_of = |&bucket: &Bucket| context.chunks.of_bucket(bucket).contains(&sum.chunk);
             sums[context.chunks.buckets().find(is_of).ok_or_else(|| garbled(from))?.index()].push(sum);
         }
-        let memory = context.spare.hold([packed.iter().map(|part| part.len() as u64).sum(), 0]);
         let share = Share { key, accounts, sums, routes: None, replayed: 0, stripe: Some(stripe) };
         self.0.lock().push((from, share, memory));
         peers.send(from, Address::Receipt, Vec::new())
@@ -107,23 +114,27 @@ pub(crate) async fn hand_in(
         let accounts =
             if place == 0 { Accounts { loads: Vec::new(), ..accounts.clone() } } else { lot.no_accounts() };
         let packed = PackedSum::to_message(sums.iter().flatten().skip(place).step_by(count));
-        peers.send(
-            heir,
-            Address::Stripe,
-            [encode(&(stripe, accounts))].into_iter().chain(packed).collect(),
-        )?;
-        peers.unless_out(peers.receive(heir, Address::Receipt).await)
+        let message = Vec::from_iter([encode(&(stripe, accounts))].into_iter().chain(packed));
+        let bytes: u64 = message.iter().map(|part| part.len() as u64).sum();
+        peers.send(heir, Address::StripeOffer, vec![encode(&bytes)])?;
+        if peers.unless_out(peers.receive_value(heir, Address::StripeAnswer).await)? != Some(true) {
+            return Ok(Some(place));
+        }
+        peers.send(heir, Address::Stripe, message)?;
+        peers.unless_out(peers.receive(heir, Address::Receipt).await).map(|_| None)
     };
     let (mut heirs, mut homeless) = (vec![context.rank; count], Vec::from_iter(0..count));
-    // An heir that is lost or gets a notice meanwhile is replaced.
+    // An heir that refuses, or is lost or gets a notice meanwhile is replaced.
     while !homeless.is_empty() {
         let next = |place| Some((place, candidates.find(|&rank| !dealing.is_gone(rank))?));
         let Some(gifts) = homeless.into_iter().map(next).collect::<Option<Vec<_>>>() else {
             return Ok(());
         };
         gifts.iter().for_each(|&(place, heir)| heirs[place] = heir);
-        try_join_all(Vec::from_iter(gifts.into_iter().map(&give))).await?;
-        homeless = Vec::from_iter((0..count).filter(|&place| dealing.is_gone(heirs[place])));
+        let refused = try_join_all(Vec::from_iter(gifts.into_iter().map(&give))).await?;
+        homeless = Vec::from_iter(
+            (0..count).filter(|&place| refused.contains(&Some(place)) || dealing.is_gone(heirs[place])),
+        );
     }
     dealing.report_heirs(heirs).await
 }

@@ -44,6 +44,7 @@ pub use survival::{Notices, OUT_ONE_IN_MAX};
 
 use self::pace::Effort;
 use self::part::{Author, Label, Part};
+use crate::Charges;
 use crate::sampling::{OwedSamples, Unit};
 
 /// The parts that one host keeps. They belong to the job's process, and so outlive its generations.
@@ -54,6 +55,7 @@ pub struct Lots(Arc<Mutex<Kept>>);
 struct Kept {
     parts: Vec<Arc<Part>>,
     shares: Vec<share::Held>,
+    charges: Charges,
     retries: Vec<Arc<Retries>>,
     /// The newest step in which this host has begun a pass.
     step_begun: u64,
@@ -122,6 +124,20 @@ impl Lots {
         (kept.has_doubts, kept.step_begun) = (has_doubts, step_begun);
         drop(kept);
         self
+    }
+
+    /// All that the host holds beside a pass, apart from the parts of lots.
+    pub fn charges(&self) -> Charges {
+        self.0.lock().charges.clone()
+    }
+
+    /// Call it before a pass of `step` that has room for parts of so many `bytes`. Wider ones of an earlier step go.
+    pub(crate) fn fit_parts(&self, step: u64, bytes: u64) {
+        let kept = &mut *self.0.lock();
+        let held_bytes: usize = kept.parts.iter().map(|part| part.bytes()).sum();
+        if held_bytes.saturating_sub(kept.spare_bytes) as u64 > bytes {
+            kept.parts.retain(|part| part.label.key.step >= step);
+        }
     }
 
     /// Frees the parts of `step` and of all earlier ones.

@@ -8,18 +8,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trimtab_net::collectives::Communicator;
 
 use super::heirs::Stripe;
 use super::{Keeper, Lots, PassKey};
 use crate::accounting::Accounts;
-use crate::dealing::Units;
+use crate::dealing::{Routes, Units};
 use crate::exec::{Spent, decode, encode};
 use crate::replicas::PackedSum;
 use crate::routing::Speculation;
-use crate::{TrainError, Trainer};
+use crate::{Charge, TrainError, Trainer};
 
 /// All that one host has added to a step in one pass.
 pub(crate) struct Share {
@@ -29,7 +28,7 @@ pub(crate) struct Share {
     /// By bucket. A chunk may have several.
     pub sums: Vec<Vec<PackedSum>>,
     /// What a pass needs in order to route some microbatches again. Only rank 0 has it.
-    pub routes: Option<Bytes>,
+    pub routes: Option<Routes>,
     /// The microbatches that the pass has run more than once, likewise.
     pub replayed: usize,
     /// Only if it is part of what another host has handed in.
@@ -45,6 +44,7 @@ pub(super) struct Held {
     speculation: Speculation,
     /// The one that has made it, and those that have counted it since.
     generations: Vec<u128>,
+    _memory: Arc<Charge>,
 }
 
 /// What a host tells the others about a share.
@@ -78,6 +78,9 @@ impl Trainer {
     /// Call it at the end of a training pass on whole layers, once the weights have passed their check.
     pub(crate) fn keep_share(&self, share: Share) {
         let Some(Keeper { lots, generation, .. }) = &self.context.keeper else { return };
+        let bytes = PackedSum::total_bytes(share.sums.iter().flatten())
+            + share.routes.as_ref().map_or(0, Routes::bytes);
+        let memory = Arc::new(lots.charges().charge(bytes));
         let (shares, key) = (&mut lots.0.lock().shares, share.key);
         shares.retain(|old| old.share.key == key || old.share.key.step.abs_diff(key.step) == 1);
         shares.push(Held {
@@ -85,6 +88,7 @@ impl Trainer {
             spent: self.context.pool.timer.spent(),
             speculation: self.speculation,
             generations: vec![*generation],
+            _memory: memory,
         });
     }
 }
@@ -95,6 +99,10 @@ impl Lots {
         !self.0.lock().shares.is_empty()
     }
 
+    pub(crate) fn has_shares_before(&self, step: u64) -> bool {
+        self.0.lock().shares.iter().any(|held| held.share.key.step < step)
+    }
+
     /// Frees the shares of `step` and of all earlier ones.
     pub fn forget_shares_up_to(&self, step: u64) {
         self.0.lock().shares.retain(|held| held.share.key.step > step);
@@ -103,6 +111,23 @@ impl Lots {
     /// Call it before a pass that counts none of them.
     pub(super) fn forget_shares_of(&self, key: PassKey) {
         self.0.lock().shares.retain(|held| held.share.key != key);
+    }
+}
+
+#[cfg(test)]
+impl Lots {
+    /// Those of each share.
+    pub(crate) fn packed_chunks(&self) -> Vec<Vec<u32>> {
+        self.0
+            .lock()
+            .shares
+            .iter()
+            .map(|it| it.share.sums.iter().flatten().map(|sum| sum.chunk).collect())
+            .collect()
+    }
+
+    pub(crate) fn book_bytes(&self) -> u64 {
+        self.0.lock().shares.iter().filter_map(|it| it.share.routes.as_ref()).map(Routes::bytes).sum()
     }
 }
 

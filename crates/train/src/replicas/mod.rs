@@ -27,8 +27,7 @@ pub(crate) use sums::PackedSum;
 
 use self::loaded::LoadedStage;
 use self::tree::{Edge, LEVELS, Routes, replicas_by_chunk};
-pub(crate) use packed::add_packed_gradient;
-use packed::pack_gradient;
+pub(crate) use packed::{add_packed_gradient, pack_gradient};
 
 use crate::TrainError;
 use crate::context::Context;
@@ -88,6 +87,11 @@ impl Replicas {
     /// Whether this host has a replica of any of the bucket's chunks.
     pub fn holds_any(&self, bucket: Bucket) -> bool {
         !self.routes[bucket.index()].held.is_empty()
+    }
+
+    /// The trained weights of those replicas.
+    pub fn held_weights(&self, context: &Context, bucket: Bucket) -> u64 {
+        self.routes[bucket.index()].held.iter().map(|&chunk| context.chunks.trained_parameters(chunk)).sum()
     }
 
     /// Sends the changes in the `owned` chunks to their replicas, receives those of the others, and fills `model`.

@@ -30,6 +30,8 @@ pub(crate) fn pack_gradient(gradient: &ChunkGradient) -> Bytes {
     }
     // The receiver would notice too, but could not tell whose fault it is.
     expect_intact(gradient.is_intact());
+    // Wide sums have doubled its capacity, and it may be kept for a whole step.
+    packed.shrink_to_fit();
     packed.into()
 }
 

@@ -8,6 +8,7 @@ use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use trimtab_job::placement::Bucket;
 use trimtab_model::ChunkGradient;
+use trimtab_numerics::expect_intact;
 
 use super::running::Running;
 use super::tree::{Edge, LEVELS};
@@ -26,8 +27,40 @@ pub(crate) struct Sums {
 struct Sum {
     parameters: usize,
     weights_checksum: u32,
-    /// With its packed form, for as long as that is current.
-    gradient: Mutex<(ChunkGradient, Option<Bytes>)>,
+    gradient: Mutex<Form>,
+}
+
+/// A sum is in memory only once, so a share takes the place of the sums that it is made of.
+enum Form {
+    Plain(ChunkGradient),
+    Packed(Bytes),
+}
+
+impl Form {
+    fn packed(&mut self) -> Bytes {
+        let packed = match self {
+            Self::Plain(gradient) => pack_gradient(gradient),
+            Self::Packed(packed) => packed.clone(),
+        };
+        *self = Self::Packed(packed.clone());
+        packed
+    }
+
+    fn plain(&mut self, parameters: usize) -> &mut ChunkGradient {
+        if let Self::Packed(packed) = self {
+            let mut gradient = ChunkGradient::default();
+            expect_intact(add_packed_gradient(&mut gradient, parameters, packed).is_some());
+            *self = Self::Plain(gradient);
+        }
+        let Self::Plain(gradient) = self else { unreachable!("it has just been unpacked") };
+        gradient
+    }
+}
+
+impl Default for Form {
+    fn default() -> Self {
+        Self::Plain(ChunkGradient::default())
+    }
 }
 
 /// What one host's units have added to one chunk's gradient.
@@ -39,6 +72,10 @@ pub(crate) struct PackedSum {
 }
 
 impl PackedSum {
+    pub fn total_bytes<'a>(sums: impl IntoIterator<Item = &'a Self>) -> u64 {
+        sums.into_iter().map(|sum| sum.bytes.len() as u64).sum()
+    }
+
     pub fn to_message<'a>(sums: impl Iterator<Item = &'a Self> + Clone) -> Vec<Bytes> {
         let header = encode(&Vec::from_iter(sums.clone().map(|sum| (sum.chunk, sum.weights_checksum))));
         [header].into_iter().chain(sums.map(|sum| sum.bytes.clone())).collect()
@@ -61,7 +98,10 @@ impl Replicas {
         let routes = &self.routes[bucket.index()];
         let sum = |chunk, weights_checksum, gradient| {
             let parameters = context.chunks.parameters(chunk);
-            (chunk, Arc::new(Sum { parameters, weights_checksum, gradient: Mutex::new((gradient, None)) }))
+            (
+                chunk,
+                Arc::new(Sum { parameters, weights_checksum, gradient: Mutex::new(Form::Plain(gradient)) }),
+            )
         };
         let mut chunks =
             BTreeMap::from_iter(routes.only_owned.iter().map(|&it| sum(it, 0, ChunkGradient::default())));
@@ -83,10 +123,8 @@ impl Replicas {
             Address::Gradients(on_tree(sums.bucket, level, edge))
         });
         let send = async |level, edge: &Edge| {
-            let (of_edge, pack) = (sums.of(&edge.chunks), |sum: Arc<Sum>| {
-                let (gradient, packed) = std::mem::take(&mut *sum.gradient.lock());
-                packed.unwrap_or_else(|| pack_gradient(&gradient))
-            });
+            let (of_edge, pack) =
+                (sums.of(&edge.chunks), |sum: Arc<Sum>| std::mem::take(&mut *sum.gradient.lock()).packed());
             let parts = context
                 .pool
                 .run(sums.task("pack gradients"), move || of_edge.into_iter().map(pack).collect())
@@ -106,23 +144,28 @@ impl Replicas {
             .chunks
             .iter()
             .filter(|(chunk, _)| context.placement.owners[**chunk as usize] as usize == context.rank);
-        Ok(owned.map(|(&chunk, sum)| (chunk, std::mem::take(&mut sum.gradient.lock().0))).collect())
+        let take = |(chunk, sum): (u32, Arc<Sum>)| {
+            (chunk, std::mem::take(sum.gradient.lock().plain(sum.parameters)))
+        };
+        let owned = Vec::from_iter(owned.map(|(&chunk, sum)| (chunk, sum.clone())));
+        // Only a chunk that has no other replica is still packed.
+        Ok(match owned.iter().any(|(_, sum)| matches!(*sum.gradient.lock(), Form::Packed(_))) {
+            true => context.pool.map(sums.task("add gradients"), owned, take).await,
+            false => owned.into_iter().map(take).collect(),
+        })
     }
 }
 
 impl Sums {
     /// Those that nothing is added to afterwards are not packed again to be sent.
     pub async fn pack(&self, context: &Context) -> Vec<PackedSum> {
-        let is_used = |sum: &Sum| sum.gradient.lock().0 != ChunkGradient::default();
+        let is_used = |sum: &Sum| *sum.gradient.lock().plain(sum.parameters) != ChunkGradient::default();
         let used =
             self.chunks.iter().filter(|(_, sum)| is_used(sum)).map(|(&chunk, sum)| (chunk, sum.clone()));
-        let pack = |(chunk, sum): (u32, Arc<Sum>)| {
-            let (gradient, packed) = &mut *sum.gradient.lock();
-            PackedSum {
-                chunk,
-                weights_checksum: sum.weights_checksum,
-                bytes: packed.insert(pack_gradient(gradient)).clone(),
-            }
+        let pack = |(chunk, sum): (u32, Arc<Sum>)| PackedSum {
+            chunk,
+            weights_checksum: sum.weights_checksum,
+            bytes: sum.gradient.lock().packed(),
         };
         context.pool.map(self.task("pack gradients"), used.collect(), pack).await
     }
@@ -136,9 +179,7 @@ impl Sums {
     ) -> Result<(), TrainError> {
         let sums = self.of(chunks);
         let add_one = |(sum, part): (&Arc<Sum>, &Bytes)| {
-            let (gradient, packed) = &mut *sum.gradient.lock();
-            *packed = None;
-            add_packed_gradient(gradient, sum.parameters, part).is_some()
+            add_packed_gradient(sum.gradient.lock().plain(sum.parameters), sum.parameters, part).is_some()
         };
         let add = move || parts.len() == sums.len() && sums.iter().zip(&parts).all(add_one);
         if context.pool.run(self.task("add gradients"), add).await { Ok(()) } else { Err(garbled(rank)) }

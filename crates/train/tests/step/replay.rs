@@ -14,6 +14,9 @@ use super::*;
 use crate::dealing::Units;
 use crate::exec::Address;
 
+#[path = "no_room.rs"]
+mod no_room;
+
 const KEYS: [&str; 6] = [
     "parallelism.whole_layers=true",
     "steps=2",
