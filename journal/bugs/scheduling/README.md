@@ -92,3 +92,4 @@
 | [The end of a large save](sound-disks-at-the-end-of-a-large-save.md) | Sound hosts were left out, and a finished step was lost, because one disk took 10 s longer. |
 | [Silent links](silent-links-at-a-steps-turn.md) | On 128 machines, sound links seemed cut at every step's turn, and no step was saved. |
 | [A generation that gave up](a-lot-of-a-generation-that-gave-up.md) | A job waited 60 s for the lot of a trainer that had been dropped. |
+| [Breaches](a-breach-cost-a-day.md) | One breach of the memory limit cost a day of the slowest plan, and two failed the job. |

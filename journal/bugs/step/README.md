@@ -19,3 +19,4 @@
 | [LM1, RP7](lm1-rp7-a-step-of-two-passes-never-ends.md) | A step that takes two passes was never saved while each pass lost a host. |
 | [Credits](credits-that-wait-for-each-other.md) | Gradient credits could deadlock a pass on whole layers. |
 | [A second standstill](a-probe-that-waited-for-a-second-standstill.md) | The probes for a dead link began 3 s late if some hosts had stirred. |
+| [LM4, LM4B, RP1, RP1b, RP2](lm4-rp1-rp2-memory-that-no-plan-had.md) | A job passed its memory limit with no fault. |

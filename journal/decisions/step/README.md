@@ -47,3 +47,4 @@
 | [the-target-on-machines](the-target-on-machines.md) | abyss, ocean, spot machines and 1,000 hosts on VMs, and why the order of a pipeline's tasks matters little. |
 | [where-the-time-goes](where-the-time-goes.md) | A step of abyss on 128 machines beside its limit, by phase and by what the hosts waited for. |
 | [the-order-of-tasks](the-order-of-tasks.md) | Why a host of whole layers works strictly by age, and gives forward passes a lead. |
+| [one-budget-for-memory](one-budget-for-memory.md) | Shares, stripes and loads are charged to the pass's budget, and the pass gives way or waits. |
