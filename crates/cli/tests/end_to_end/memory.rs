@@ -5,10 +5,28 @@ use crate::support::{Workspace, wait_for};
 
 /// Runs a job on hosts that have only what admission asks for.
 fn assert_fits(keys: &str) {
+    assert_fits_in(keys, |workspace, dry_run| {
+        (workspace.try_run(dry_run).records()[0]["wanted"]["memory_bytes"].as_u64().unwrap() >> 20) + 1
+    });
+}
+
+/// The same with the least memory for which it gets whole layers.
+fn assert_whole_layers_fit(keys: &str) {
+    assert_fits_in(&format!("{keys} parallelism.whole_layers=true"), |workspace, dry_run| {
+        let has_none = |mib: &u64| {
+            let ended = workspace.try_run(&format!("{dry_run} --thread-gflops 200 --memory-mib {mib}"));
+            ended.status != Some(0) || ended.records()[0]["plan"]["whole_layers"] != true
+        };
+        let sizes = Vec::from_iter((64..1024).step_by(4));
+        sizes[sizes.partition_point(has_none)]
+    });
+}
+
+/// `least_mib` is given the command for the job's dry run.
+fn assert_fits_in(keys: &str, least_mib: impl FnOnce(&Workspace, &str) -> u64) {
     let workspace = Workspace::new();
     let job = format!("job.toml --set {}", keys.replace(' ', " --set "));
-    let estimate = workspace.try_run(&format!("run {job} --threads 1 --dry-run --json")).records();
-    let mib = (estimate[0]["wanted"]["memory_bytes"].as_u64().unwrap() >> 20) + 1;
+    let mib = least_mib(&workspace, &format!("run {job} --threads 1 --dry-run --json"));
     let _hosts = pool_with(&workspace, &format!("--memory-mib {mib}"));
     workspace.run(&format!("submit {job} --id tight --dir pool --no-wait"));
     // The work is too much for one limit of time, so each wait is only for another part of a step.
@@ -41,5 +59,21 @@ fn a_job_that_checks_every_chunk_of_large_experts_fits() {
     assert_fits(
         "hosts=2 steps=2 tokens_per_step=512 checks.one_in=1 lora.rank=8 model.layers=1 model.hidden=1024 \
          model.head_dim=8 model.experts=8 model.top_k=8 model.expert_width=812 model.seq_len=512",
+    );
+}
+
+#[test]
+fn the_steward_of_many_experts_and_microbatches_fits() {
+    assert_whole_layers_fit(
+        "hosts=4 steps=1 tokens_per_step=7680 parallelism.microbatch_tokens=64 parallelism.partition_tokens=512 \
+         model.layers=8 model.hidden=16 model.experts=512 model.expert_width=4 model.seq_len=64",
+    );
+}
+
+#[test]
+fn the_wide_shares_of_a_step_that_is_redone_fit() {
+    assert_whole_layers_fit(
+        "hosts=3 steps=2 tokens_per_step=6144 optimizer.eps=1e-10 parallelism.microbatch_tokens=128 model.layers=1 \
+         model.hidden=128 model.experts=48 model.expert_width=2048 model.top_k=8 model.seq_len=128",
     );
 }
