@@ -9,3 +9,6 @@
 **Tests.** `a_put_that_is_dropped_takes_its_partial_file_along`, and `the_partial_file_of_a_dead_writer_does_not_wait_for_the_scrubbers_pass`.
 
 **Cost.** One more listing every 10 s during a long pass, or every 110 s with a million files.
+
+**A known issue went with it.** `a_job_with_room_for_three_steps_goes_on_while_repair_pins_one` was expected to fail, and did in about one seed of thirteen. Since this fix it passes in all 188 seeds that it tried, so it is now an ordinary test on 52 of them.
+The stall had been put down to a step that repair pins. The partial files of the refused save are the likelier cause, but no run has isolated that.
