@@ -87,6 +87,7 @@ fn main() {
         seed: 1,
         logits_per_bias: None,
         fits_offsets: true,
+        rounds_without_bias: false,
     };
     let (engine, mut timer) = (NativeEngine::new(job), Timer::default());
     let held =

@@ -8,7 +8,10 @@
 use std::sync::OnceLock;
 
 use trimtab_model::{Adapter, Directions, Layout, Parameters};
-use trimtab_numerics::{Checksum, Matrix, Products, Right, SPAN, ViewMut, WrongProduct, tiles, with_room};
+use trimtab_numerics::{
+    Checksum, Matrix, Products, Right, Rounding, SPAN, ViewMut, WrongProduct, round_to_bf16_unbiased, tiles,
+    with_room,
+};
 
 use crate::model::Model;
 use crate::waiting::Checksummed;
@@ -99,6 +102,11 @@ impl<'a> Loader<'a> {
                     self.read(first, inputs, block.view_mut());
                     if let Training::Adapter(LoadedAdapter { adapter, values }) = &linear.training {
                         adapter.add_to(self.model.path(), values, first, block.view_mut());
+                    }
+                    if self.model.rounds_without_bias && forward.rounding == Rounding::Bf16 {
+                        for row in 0..block.height() {
+                            round_to_bf16_unbiased(forward.path, first + row * inputs, block.row_mut(row));
+                        }
                     }
                     linear.forward.pack_part_transposed(forward, [columns.start, rows.start], block.view());
                     if self.directions == Directions::Both {

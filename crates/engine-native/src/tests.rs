@@ -171,6 +171,7 @@ pub(crate) fn job<'a>(
         seed: 1,
         logits_per_bias: None,
         fits_offsets: true,
+        rounds_without_bias: false,
     }
 }
 

@@ -171,6 +171,7 @@ fn job<'a>(model: &'a ModelConfig, precision: Precision, optimizer: &'a Optimize
         seed: 1,
         logits_per_bias: None,
         fits_offsets: true,
+        rounds_without_bias: false,
     }
 }
 

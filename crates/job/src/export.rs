@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::placement::{Bucket, Chunks, Content};
-use crate::{Job, JobError};
+use crate::{Job, JobError, Rule};
 use bytes::Bytes;
 use trimtab_balance::Controller;
 use trimtab_model::weights::{
@@ -15,6 +15,7 @@ use trimtab_model::weights::{
     with_twin_experts,
 };
 use trimtab_model::{ChunkId, ModelLayout, Role};
+use trimtab_numerics::{Path, round_to_bf16_unbiased};
 
 /// Why a saved step cannot be exported.
 #[derive(Debug, thiserror::Error)]
@@ -155,7 +156,12 @@ impl TensorFile {
         saved: &[u8],
         adapters: &[f32],
     ) -> Result<Bytes, ExportError> {
-        Ok(Bytes::from(dtype.encode(&self.values(piece, saved, adapters)?)).slice(bytes))
+        let mut values = self.values(piece, saved, adapters)?;
+        // The nearest bfloat16 of a tuned weight is often the one that it began as.
+        if dtype == ExportDtype::Bf16 && self.job.spec.follows(Rule::UnbiasedWeights) {
+            round_to_bf16_unbiased(Path::chosen(), 0, &mut values);
+        }
+        Ok(Bytes::from(dtype.encode(&values)).slice(bytes))
     }
 
     fn values(&self, piece: u32, saved: &[u8], adapters: &[f32]) -> Result<Vec<f32>, ExportError> {

@@ -33,6 +33,7 @@ impl Job {
             head_samples,
             logits_per_bias: spec.balance.logits_per_bias(),
             fits_offsets: spec.follows(crate::Rule::FitsOffsets),
+            rounds_without_bias: spec.follows(crate::Rule::UnbiasedWeights),
             optimizer,
             steps: spec.steps,
             seed: spec.seed,

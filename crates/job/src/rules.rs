@@ -85,6 +85,8 @@ table! {
     LongerSpans = 8192, Gradients, 16, JobSpec::takes_shortcuts;
     /// See [`trimtab_model::absorption::Fit`], and journal/bugs/balance/experts-that-run-away.md.
     FitsOffsets = 16384, Gradients, 16, |it| it.absorbs_bias() && it.balance.moves_bias();
+    /// See [`trimtab_model::NativeJob::rounds_without_bias`]. It also holds for an export in bfloat16.
+    UnbiasedWeights = 32768, Gradients, 17, |it| it.init.is_some();
 }
 
 /// Never add to them.

@@ -12,18 +12,25 @@
 //!
 //! Invariant: every use of a copy ends by checking it against the checksum that its owner made.
 
-use crate::{Path, Precision, SCALE_BLOCK, power_of_two};
+use crate::{Path, Precision, SCALE_BLOCK, power_of_two, unbiased};
 use bytes::{Buf, Bytes};
 
 use crate::wire::packing::{pack_into, unpack_with};
 
 /// The largest weight of a block becomes an integer of at most two to the power of one more than this.
 const FRACTION_BITS: i16 = 10;
+/// A block has outliers if its largest weight has an exponent that is more than this above their mean exponent.
+const USUAL_SPREAD_BITS: i16 = 3;
+/// Such a block may then fill its words.
+const OUTLIER_BITS_MAX: i16 = 4;
 /// Stands for a block that holds a value that is not finite.
 const NOT_FINITE: i16 = i16::MAX;
 /// Adding it rounds to an integer, and leaves that in the low bits.
 const SHIFTER: f32 = 12_582_912.0;
 const CHECKSUM_BYTES: usize = size_of::<u32>();
+
+/// From weights to their integers, and the exponents of their blocks.
+type Round = fn(&[f32], &mut [i16], &mut [i16]);
 
 /// What the receiver of a copy must know beforehand.
 #[derive(Clone, Copy)]
@@ -64,17 +71,33 @@ impl CopyShape {
 }
 
 impl WorkingCopy {
-    /// Rounds `weights`, unless `is_exact`.
+    /// Rounds `weights` to the nearest integers, unless `is_exact`.
     pub fn new(weights: &[f32], gradient_exponents: &[i16], is_exact: bool) -> Self {
-        let shape = CopyShape { parameters: weights.len(), is_exact, is_frozen: false };
+        Self::rounded_by((!is_exact).then_some(round_blocks), weights, gradient_exponents)
+    }
+
+    /// For weights that began as a published model's. Their rounding is unbiased, and a block with outliers gets up to 16 bits.
+    pub fn unbiased(weights: &[f32], gradient_exponents: &[i16]) -> Self {
+        Self::rounded_by(Some(round_blocks_unbiased), weights, gradient_exponents)
+    }
+
+    fn rounded_by(round: Option<Round>, weights: &[f32], gradient_exponents: &[i16]) -> Self {
+        let shape = CopyShape { parameters: weights.len(), is_exact: round.is_none(), is_frozen: false };
+        let words = || {
+            let mut words = vec![0; shape.words()];
+            let (of_weights, of_gradient) = words.split_at_mut(shape.words() - shape.blocks());
+            of_gradient.copy_from_slice(gradient_exponents);
+            if let Some(round) = round {
+                let (integers, exponents) = of_weights.split_at_mut(weights.len());
+                round(weights, integers, exponents);
+            } else {
+                of_weights.copy_from_slice(bytemuck::cast_slice(weights));
+            }
+            words
+        };
         // A checksum of the words themselves would vouch for a bit that flipped while they were being written.
-        let checksum = checksum_of(&Self::words_of(shape, weights, gradient_exponents));
-        Self {
-            shape,
-            words: Self::words_of(shape, weights, gradient_exponents),
-            frozen: Bytes::new(),
-            checksum,
-        }
+        let checksum = checksum_of(&words());
+        Self { shape, words: words(), frozen: Bytes::new(), checksum }
     }
 
     /// The copy of a frozen chunk, whose `weights` are little-endian bfloat16 or `f32`.
@@ -101,22 +124,6 @@ impl WorkingCopy {
     /// Whether it is a frozen chunk's.
     pub fn is_frozen(&self) -> bool {
         self.shape.is_frozen
-    }
-
-    fn words_of(shape: CopyShape, weights: &[f32], gradient_exponents: &[i16]) -> Vec<i16> {
-        let mut words = vec![0; shape.words()];
-        let (of_weights, of_gradient) = words.split_at_mut(shape.words() - shape.blocks());
-        of_gradient.copy_from_slice(gradient_exponents);
-        if shape.is_exact {
-            of_weights.copy_from_slice(bytemuck::cast_slice(weights));
-        } else {
-            let (integers, exponents) = of_weights.split_at_mut(weights.len());
-            Path::chosen().run(
-                #[inline(always)]
-                || round_blocks(weights, integers, exponents),
-            );
-        }
-        words
     }
 
     /// The checksum that its owner made.
@@ -230,20 +237,62 @@ fn checksum_of(words: &[i16]) -> u32 {
     crc32fast::hash(bytemuck::cast_slice(words))
 }
 
-#[inline(always)]
 fn round_blocks(weights: &[f32], integers: &mut [i16], exponents: &mut [i16]) {
-    for ((weights, integers), exponent) in
-        weights.chunks(SCALE_BLOCK).zip(integers.chunks_mut(SCALE_BLOCK)).zip(exponents)
-    {
-        // Comparing bits keeps a NaN.
-        let biased =
-            (weights.iter().fold(0, |largest, weight| weight.abs().to_bits().max(largest)) >> 23) as i16;
-        *exponent = if biased == 255 { NOT_FINITE } else { (biased - 127 - FRACTION_BITS).max(-126) };
-        let factor = power_of_two(-*exponent);
-        for (integer, weight) in integers.iter_mut().zip(weights) {
-            *integer = if biased == 255 { 0 } else { weight.mul_add(factor, SHIFTER).to_bits() as i16 };
-        }
-    }
+    round_each_block(
+        (weights, integers, exponents),
+        #[inline(always)]
+        |_, _| 0,
+        #[inline(always)]
+        |_, weight, factor| weight.mul_add(factor, SHIFTER).to_bits() as i16,
+    );
+}
+
+fn round_blocks_unbiased(weights: &[f32], integers: &mut [i16], exponents: &mut [i16]) {
+    round_each_block(
+        (weights, integers, exponents),
+        #[inline(always)]
+        |weights, largest| {
+            // Zeros say nothing of the others' size, and fp4 has many.
+            let below =
+                |weight: &f32| if *weight == 0.0 { 0 } else { largest - (weight.abs().to_bits() >> 23) };
+            let spread = (weights.iter().map(below).sum::<u32>() / weights.len() as u32) as i16;
+            (spread - USUAL_SPREAD_BITS).clamp(0, OUTLIER_BITS_MAX)
+        },
+        #[inline(always)]
+        |index, weight, factor| {
+            // The offset is added to the fraction alone, or a large integer would leave it too few bits.
+            let nearest = weight.mul_add(factor, SHIFTER);
+            let fraction = weight.mul_add(factor, SHIFTER - nearest) + unbiased::offset(index);
+            (nearest + (fraction + SHIFTER - SHIFTER)).min(SHIFTER + f32::from(i16::MAX)).to_bits() as i16
+        },
+    );
+}
+
+/// `more_bits` gets a block and its largest biased exponent. `round` gets a weight's index, the weight and its block's factor.
+#[inline(always)]
+fn round_each_block(
+    (weights, integers, exponents): (&[f32], &mut [i16], &mut [i16]),
+    more_bits: impl Fn(&[f32], u32) -> i16,
+    round: impl Fn(u32, f32, f32) -> i16,
+) {
+    let blocks = weights.chunks(SCALE_BLOCK).zip(integers.chunks_mut(SCALE_BLOCK)).zip(exponents);
+    Path::chosen().run(
+        #[inline(always)]
+        || {
+            for (block, ((weights, integers), exponent)) in blocks.enumerate() {
+                // Comparing bits keeps a NaN.
+                let biased =
+                    weights.iter().fold(0, |largest, weight| weight.abs().to_bits().max(largest)) >> 23;
+                let bits = FRACTION_BITS + more_bits(weights, biased);
+                *exponent = if biased == 255 { NOT_FINITE } else { (biased as i16 - 127 - bits).max(-126) };
+                let (factor, first) = (power_of_two(-*exponent), (block * SCALE_BLOCK) as u32);
+                for (at, (integer, &weight)) in integers.iter_mut().zip(weights).enumerate() {
+                    let index = first.wrapping_add(at as u32);
+                    *integer = if biased == 255 { 0 } else { round(index, weight, factor) };
+                }
+            }
+        },
+    );
 }
 
 #[inline(always)]
@@ -293,6 +342,55 @@ mod tests {
         assert_eq!(read(&WorkingCopy::new(&weights, &[0; 16], true)).ok(), Some(weights.clone()));
         weights[70] = f32::INFINITY;
         assert!(read(&WorkingCopy::new(&weights, &[0; 16], false)).ok().unwrap()[70].is_nan());
+    }
+
+    /// How far the rounded weights have moved on average, as a part of the `update` by which each has.
+    fn seen_part(grid: &[f32], update: f32, round: impl Fn(&[f32]) -> Vec<f32>) -> f64 {
+        let signs = Vec::from_iter((0..grid.len()).map(|at| if at % 3 == 0 { -1.0 } else { 1.0 }));
+        let moved = Vec::from_iter(grid.iter().zip(&signs).map(|(weight, sign)| weight + sign * update));
+        let moves = round(&moved)
+            .into_iter()
+            .zip(round(grid))
+            .zip(signs)
+            .map(|((new, old), sign)| sign * (new - old));
+        moves.map(f64::from).sum::<f64>() / grid.len() as f64 / f64::from(update)
+    }
+
+    #[test]
+    fn a_small_update_of_weights_on_any_grid_is_seen_in_full_and_only_once() {
+        let (mut normal, exponents) = (vec![0.0; 1 << 20], vec![0; 1 << 14]);
+        crate::Random::new(1, "grid").fill_normal(0, 0.2, &mut normal);
+        let nearest = |weights: &[f32]| read(&WorkingCopy::new(weights, &exponents, false)).ok().unwrap();
+        let unbiased = |weights: &[f32]| read(&WorkingCopy::unbiased(weights, &exponents)).ok().unwrap();
+        let then_to_bf16 = |weights: &[f32]| {
+            let mut weights = unbiased(weights);
+            crate::round_to_bf16_unbiased(Path::chosen(), 0, &mut weights);
+            weights
+        };
+        // The fractions of bfloat16, fp8 and fp4.
+        for bits in [7, 3, 1] {
+            let grid = Vec::from_iter(
+                normal.iter().map(|it| f32::from_bits(it.to_bits() >> (23 - bits) << (23 - bits))),
+            );
+            assert!((seen_part(&grid, 4e-6, nearest) - 1.0).abs() > 0.3, "{bits}");
+            for part in [seen_part(&grid, 4e-6, unbiased), seen_part(&grid, 4e-6, then_to_bf16)] {
+                assert!((part - 1.0).abs() < 0.1, "{bits}: {part}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_outlier_leaves_its_neighbours_more_bits() {
+        for outlier in [300.0, 511.999_97, -511.999_97] {
+            let mut weights = Vec::from_iter((0..64).map(|at| 0.5 + 0.0123 * at as f32));
+            weights[9] = outlier;
+            let rounded = read(&WorkingCopy::unbiased(&weights, &[0])).ok().unwrap();
+            assert!(
+                weights.iter().zip(rounded).all(|(weight, rounded)| (weight - rounded).abs() < 1.0 / 64.0)
+            );
+            weights[9] = f32::NAN;
+            assert!(read(&WorkingCopy::unbiased(&weights, &[0])).ok().unwrap()[9].is_nan());
+        }
     }
 
     #[test]

@@ -205,7 +205,10 @@ pub(super) fn working_copy(
 ) -> Arc<WorkingCopy> {
     let exponents = twice(|| scales.exponents(engine, id, step, state));
     let weights = &state[..engine.description().size_of(id).parameters];
-    Arc::new(WorkingCopy::new(weights, &exponents, scales.has_exact_weights))
+    Arc::new(match engine.rounds_without_bias() && !scales.has_exact_weights {
+        true => WorkingCopy::unbiased(weights, &exponents),
+        false => WorkingCopy::new(weights, &exponents, scales.has_exact_weights),
+    })
 }
 
 /// The squared norm of the gradient that the first of a chunk's complete sums stand for.
