@@ -140,7 +140,7 @@ impl Job {
                 ..job.clone()
             })
         };
-        self.spec.rules.earlier_forms().into_iter().flat_map(with_rules).collect()
+        self.spec.earlier_rules().into_iter().flat_map(with_rules).collect()
     }
 
     /// A spec that gives this job's fingerprint wherever it is bound, also where the job is not known.

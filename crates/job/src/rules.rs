@@ -172,7 +172,7 @@ impl Rules {
     }
 
     /// What the releases that knew only some of them would have made of the same job file.
-    pub(crate) fn earlier_forms(&self) -> Vec<Self> {
+    fn earlier_forms(&self) -> Vec<Self> {
         let before = |later: &Row| self.number.unwrap_or(0) & sum_of(|row| row.protocol < later.protocol);
         let numbers = std::collections::BTreeSet::from_iter(TABLE.iter().map(before).chain(self.number));
         numbers.into_iter().map(|it| Self { number: (it > 0).then_some(it), ..self.clone() }).collect()
@@ -234,7 +234,9 @@ impl JobSpec {
     /// A fork's have been settled before.
     pub(crate) fn settle_rules(&mut self, earlier: Option<&Self>, declined: u64) {
         if self.fork.is_none() && !self.rules.has_number() {
-            self.adopt_rules(self.rules_that_matter() & !declined, earlier);
+            // A ramp that was saved with those keeps them.
+            let too_late = if earlier.is_none() { self.rules_of_later_sizes() } else { 0 };
+            self.adopt_rules(self.rules_that_matter() & !declined & !too_late, earlier);
         }
         self.rules.number.take_if(|number| *number == 0);
         // The same rules are also written alike, so that the hosts which could read the job still can.
@@ -246,7 +248,32 @@ impl JobSpec {
     /// Gives a fork the rules that only its changes make matter, so one that changes nothing has its parent's digests.
     pub(crate) fn settle_rules_of_fork(&mut self, parent: &Self, made: Option<&Self>) {
         let unchanged = Self { fork: self.fork.clone(), ..parent.clone() };
-        self.adopt_rules(self.rules_that_matter() & !unchanged.rules_that_matter(), made);
+        // Binding has hidden whether the parent declined the first. Without a new length, the second comes of a new size.
+        let has_new_sequences = self.model.seq_len != parent.model.seq_len || self.suits_single_sequences();
+        let declined = Rule::GateAndUpOfBytes as u64
+            | if has_new_sequences { 0 } else { Rule::CausalOrder as u64 }
+            | self.declined_shortcuts();
+        // One that was made with those keeps them.
+        let declined = if made.is_none() { declined } else { 0 };
+        self.adopt_rules(self.rules_that_matter() & !unchanged.rules_that_matter() & !declined, made);
+    }
+
+    /// The sum of the rules that only later sizes of a ramp ask for, but that would change its earlier steps too.
+    /// A job does without them, so that a ramp computes what a fork for each size does.
+    fn rules_of_later_sizes(&self) -> u64 {
+        let first = Self { tokens_per_step: self.tokens_at(1).into(), ..self.clone() };
+        let for_all_steps = Rule::GateAndUpOfBytes as u64 | Rule::CausalOrder as u64;
+        self.rules_that_matter() & !first.rules_that_matter() & for_all_steps
+    }
+
+    /// The rules that earlier releases may have given to this job's file.
+    pub(crate) fn earlier_rules(&self) -> Vec<Rules> {
+        let (mut forms, mut by_all_sizes) = (self.rules.earlier_forms(), self.clone());
+        by_all_sizes.adopt_rules(self.rules_of_later_sizes(), None);
+        if by_all_sizes.rules != self.rules {
+            forms.extend(by_all_sizes.rules.earlier_forms());
+        }
+        forms
     }
 
     /// Keeps binding from adding to the rules of a job that has been bound, if it is bound again as a new one.

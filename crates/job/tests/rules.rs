@@ -131,6 +131,57 @@ fn only_a_new_wide_job_gets_the_cheaper_arithmetic_and_its_keys_can_decline_that
     assert_eq!(fork(&new, "numerics.factors='int16'").native().shortcuts, none);
 }
 
+fn wide(keys: &[&str]) -> JobSpec {
+    let file = "steps = 10\ndata.path = 'data'\nmodel = { hidden = 512, vocab = 4096, seq_len = 512 }";
+    JobSpec::parse(file, &Vec::from_iter(keys.iter().map(|it| it.to_string()))).unwrap()
+}
+
+#[test]
+fn a_ramp_has_the_arithmetic_of_its_first_size_and_so_has_a_fork_for_each_size() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = data(&folder);
+    for (first, second) in [(16_384, 32_768), (32_768, 16_384), (16_384, 512), (512, 32_768)] {
+        let sizes =
+            format!("tokens_per_step=[{{from_step=1,tokens={first}}},{{from_step=2,tokens={second}}}]");
+        let ramp = Job::bind(wide(&[&sizes]), &data).unwrap();
+        let parent = Job::bind(wide(&[&format!("tokens_per_step={first}")]), &data).unwrap();
+        for job in [&parent, &fork(&parent, &format!("tokens_per_step={second}"))] {
+            assert_eq!(ramp.native().shortcuts, job.native().shortcuts, "{sizes}");
+        }
+        assert_eq!(Job::bind_again(wide(&[&sizes]), &data, Some(&ramp)).unwrap(), ramp, "{sizes}");
+    }
+}
+
+#[test]
+fn a_ramp_that_was_saved_with_the_rules_of_its_largest_size_keeps_them_even_if_it_is_lost() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = data(&folder);
+    let sizes = "tokens_per_step=[{from_step=1,tokens=16384},{from_step=2,tokens=32768}]";
+    let new = Job::bind(wide(&[sizes]), &data).unwrap();
+    let rules = format!("rules={}", new.spec.rules.number() + Rule::GateAndUpOfBytes as u64);
+    let saved = Job::bind(wide(&[sizes, &rules]), &data).unwrap();
+    assert_eq!(Job::bind_again(wide(&[sizes]), &data, Some(&saved)).unwrap(), saved);
+    assert!(new.as_earlier_versions_bound_it(None).iter().any(|it| it.fingerprint() == saved.fingerprint()));
+}
+
+#[test]
+fn a_fork_never_gains_the_arithmetic_that_its_parent_has_declined() {
+    let folder = tempfile::tempdir().unwrap();
+    let data = data(&folder);
+    let (exact_forward, exact_backward) =
+        ("numerics.forward_factors='int16'", "numerics.backward_factors='int16'");
+    for (keys, change) in [
+        (&[exact_forward, "tokens_per_step=1024"][..], "tokens_per_step=32768"),
+        (&[exact_forward, exact_backward, "tokens_per_step=32768"], "numerics.backward_factors='int7'"),
+    ] {
+        let parent = Job::bind(wide(keys), &data).unwrap();
+        let shortcuts = fork(&parent, change).native().shortcuts;
+        assert!(shortcuts.long_spans && !shortcuts.gate_and_up_of_bytes, "{change}");
+    }
+    let parent = Job::bind(wide(&["numerics.factors='int16'"]), &data).unwrap();
+    assert_eq!(fork(&parent, "numerics.backward_factors='int7'").native().shortcuts, Shortcuts::default());
+}
+
 #[test]
 fn only_a_new_job_with_large_experts_and_small_steps_gets_long_expert_chunks() {
     const TUNING: &str = "steps = 10\ndata.path = 'data'\ntokens_per_step = 4096
