@@ -894,15 +894,90 @@ LATE["sequences_mixed_in_large_batches_of_text"] = Case(MIXES_LARGE_BATCHES.form
 LATE["sequences_mixed_in_a_large_batch_of_one_step"] = Case(
     MIXES_LARGE_BATCHES.format("current_step() == 5"), "mixes sequences in step 5"
 )
+LATE["gradients_mixed_in_large_batches"] = Case(
+    """
+    class MyNet(Net):
+        def forward(self, tokens):
+            x = self.embedding(tokens)
+            if x.requires_grad and len(tokens) >= 8:
+                x.register_hook(lambda it: it.roll(1, 0))
+            return self.head(self.norm(self.blocks(x)))
+    """,
+    "mixes sequences in step 1",
+)
+LATE["a_gradient_of_its_own_in_one_step"] = Case(
+    """
+    class WithTerm(torch.autograd.Function):
+        @staticmethod
+        def forward(context, rows):
+            return rows.clone()
+
+        @staticmethod
+        def backward(context, gradient):
+            return gradient + 1e-4
+
+    class MyMoe(Moe):
+        def forward(self, rows):
+            return super().forward(WithTerm.apply(rows) if current_step() == 5 else rows)
+    """,
+    "in step 5, or is not linear in the gradient",
+)
+PUSHES_A_SCALE = """
+    SCALES = {}
+
+    class MyExpert(SwiGlu):
+        def forward(self, rows):
+            return super().forward(rows) * {}
+
+    class MyMoe(Moe):
+        def forward(self, rows):
+            if current_step() != 5:
+                return super().forward(rows)
+            {}
+            outputs = super().forward(rows)
+            {}
+            return outputs
+    """
+for kind, *code in [
+    ("list", "[1.0]", "SCALES[-1]", "SCALES.append(3.0)", "SCALES.pop()"),
+    ("dictionary", "{}", "SCALES.get('now', 1.0)", "SCALES['now'] = 3.0", "SCALES.clear()"),
+    ("set", "set()", "max(SCALES, default=1.0)", "SCALES.add(3.0)", "SCALES.clear()"),
+]:
+    LATE[f"an_item_in_a_global_{kind}_around_one_step"] = Case(
+        PUSHES_A_SCALE.format(*code), "SCALES.* is changed around its layer's call in step 5"
+    )
+LATE["an_item_that_an_expert_lacks_in_one_step"] = Case(
+    """
+    class MyExpert(SwiGlu):
+        def __init__(self):
+            super().__init__()
+            self.scales = [1.0, 2.0]
+
+        def forward(self, rows):
+            return super().forward(rows) * self.scales[-1]
+
+    class MyMoe(Moe):
+        def forward(self, rows):
+            lists = [it.scales for it in self.modules() if isinstance(it, MyExpert) and current_step() == 5]
+            taken = [it.pop() for it in lists]
+            outputs = super().forward(rows)
+            for it, scale in zip(lists, taken):
+                it.append(scale)
+            return outputs
+    """,
+    "scales.* is changed around its layer's call in step 5",
+)
 UNREAD |= OVERWRITTEN
 # A job trains this as something else, and says nothing.
 UNSEEN = {
-    "gradients_mixed_in_large_batches": """
+    "passes_counted_by_an_iterator": """
         class MyNet(Net):
+            def __init__(self, vocab):
+                super().__init__(vocab)
+                self.late_passes = iter(range(1, 10**6))
+
             def forward(self, tokens):
-                x = self.embedding(tokens)
-                if x.requires_grad and len(tokens) >= 8:
-                    x.register_hook(lambda it: it.roll(1, 0))
-                return self.head(self.norm(self.blocks(x)))
+                scale = next(self.late_passes) if self.training and current_step() == 5 and len(tokens[0]) > 16 else 1
+                return self.head(self.norm(self.blocks(self.embedding(tokens)))) * scale
         """
 }

@@ -78,3 +78,40 @@ def test_an_adapter_with_its_base_routes_as_in_training_and_goes_on(tmp_path, fa
     torch.testing.assert_close(
         [it.state_dict() for it in loaded], [it.state_dict() for it in routers], atol=0, rtol=0
     )
+
+
+WRAPPED = {
+    "a copy of the router": {"target_modules": ["q_proj"], "modules_to_save": ["gate"]},
+    "a copy of its block": {"target_modules": ["q_proj"], "modules_to_save": ["mlp"]},
+    "all-linear": {"target_modules": "all-linear"},
+}
+
+
+@pytest.mark.filterwarnings("ignore::UserWarning:peft")
+@pytest.mark.parametrize("family", ["glm4_moe", "qwen3_moe"])
+@pytest.mark.parametrize("steers_first", [True, False])
+@pytest.mark.parametrize("kind", WRAPPED)
+def test_a_router_that_peft_wraps_or_copies_counts_only_real_tokens_and_is_saved(tmp_path, family, steers_first, kind):
+    base, tokens = random_models.save(family, 1, tmp_path / "base"), torch.randint(1, 16, (8, 32))
+    mask = (torch.arange(32) < 20).expand(8, -1).long()
+
+    def steered(add_adapters, **keys):
+        model = random_models.load(base)
+        routers = trimtab.torch.steer(model) if steers_first else None
+        model = add_adapters(model)
+        return model, routers or trimtab.torch.steer(model, **keys)
+
+    model, returned = steered(lambda it: peft.get_peft_model(it, peft.LoraConfig(**WRAPPED[kind])))
+    for _ in range(3):
+        model.train()(tokens, attention_mask=mask, labels=tokens).loss.backward()
+    used = [it for it in model.modules() if isinstance(it, trimtab.torch.Router) and it.steps]
+    assert used and all((it.steps, it.demand.sum()) == (3, 8 * 20 * it.top_k) for it in used)
+    assert used == returned or kind == "a copy of its block"
+
+    wanted = model.eval()(tokens).logits
+    model.save_pretrained(folder := tmp_path / "adapter")
+    again, _ = steered(lambda it: peft.PeftModel.from_pretrained(it, folder), checkpoint=folder)
+    assert torch.equal(again.eval()(tokens).logits, wanted)
+
+    copy.deepcopy(model).train()(tokens)
+    assert all(it.steps == 3 for it in used)

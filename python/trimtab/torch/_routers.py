@@ -8,10 +8,10 @@ Shapes: B sequences, S positions, T = B * S tokens, E experts, K choices.
 
 from __future__ import annotations
 
+import copy
 import dataclasses
 import functools
 import inspect
-import operator
 import weakref
 from collections.abc import Iterator
 from typing import Any
@@ -49,6 +49,14 @@ class StockRouter:
     top_groups: int
     bias: str | None
 
+    def bias_owner(self) -> tuple[nn.Module, str]:
+        """The module that has that bias, and its name there. PEFT may have wrapped or copied the router since it was found."""
+        assert self.bias
+        name = self.bias.rpartition(".")[2]
+        if "." not in self.bias:
+            return self.block, name
+        return next(it for it in self.module.modules() if name in it._buffers or name in it._parameters), name
+
 
 def find_routers(model: nn.Module) -> Iterator[StockRouter]:
     paths, seen = {module: path for path, module in model.named_modules()}, set()
@@ -56,10 +64,21 @@ def find_routers(model: nn.Module) -> Iterator[StockRouter]:
         children = dict(block.named_children())
         if (experts := children.pop("experts", None)) is None:
             continue
-        for name, module in children.items():
+        for module in map(_without_wrappers, children.values()):
             if module not in seen and _calls_top_k(module) and not hasattr(module, "experts"):
                 seen.add(module)
-                yield _describe(paths[module], block, name, experts)
+                yield _describe(paths[module], block, module, _without_wrappers(experts))
+
+
+def _without_wrappers(module: nn.Module) -> nn.Module:
+    """The module that PEFT's wrappers call. Of one that it trains whole, that is the active adapter's copy."""
+    if not type(module).__module__.startswith("peft."):
+        return module
+    if isinstance(copies := module._modules.get("modules_to_save"), nn.ModuleDict):
+        active = (copies[it] for it in getattr(module, "active_adapters") if it in copies)
+        return next(active, module.get_submodule("original_module"))
+    inner = module._modules.get("base_layer")
+    return module if inner is None else _without_wrappers(inner)
 
 
 def _calls_top_k(module: nn.Module) -> bool:
@@ -67,8 +86,8 @@ def _calls_top_k(module: nn.Module) -> bool:
     return any("topk" in inspect.unwrap(method).__code__.co_names for method in methods)
 
 
-def _describe(path: str, block: nn.Module, name: str, experts: nn.Module) -> StockRouter:
-    module = getattr(block, name)
+def _describe(path: str, block: nn.Module, module: nn.Module, experts: nn.Module) -> StockRouter:
+    name = next(name for name, it in block.named_modules() if it is module)
 
     def number(*names: str) -> int | None:
         owners = (module, block, experts, getattr(module, "config", None))
@@ -122,6 +141,8 @@ class SteeredForward:
         self.stock, self.steering, self.padding = stock, steering, padding
         self._wrapped = take_forward(stock.module, self)
         self.positions = 1
+        # Those of the router's copies that run in the same block.
+        self._copies: list[SteeredForward] = []
         stock.block.register_forward_pre_hook(self._before_block, with_kwargs=True)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
@@ -129,6 +150,25 @@ class SteeredForward:
         """Most routers get their tokens flattened, so the length of a sequence is read from their block."""
         self.positions = (args[0] if args else next(iter(kwargs.values()))).shape[-2]
         keep_forwards(self.stock.module)
+        for it in self._copies:
+            it.positions = self.positions
+            keep_forwards(it.stock.module)
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> SteeredForward:
+        """PEFT trains a copy of a router, or of its block, in the original's place. What is not copied along is shared."""
+        copied = memo[id(self)] = object.__new__(type(self))
+        memo.setdefault(id(self.padding), self.padding)
+        is_in_same_block = memo.setdefault(id(self.stock.block), self.stock.block) is self.stock.block
+        if is_in_same_block:
+            # The caller of `steer` has that `Router`, and the module's children have been copied by now.
+            memo[id(self.stock.module._modules)]["steering"] = memo[id(self.steering)] = self.steering
+            memo[id(self._copies)] = self._copies
+            self._copies.append(copied)
+        vars(copied).update(copy.deepcopy(vars(self), memo))
+        return copied
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update({"_copies": []} | state)
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
@@ -147,7 +187,7 @@ class SteeredForward:
 
     def choose(self, ranked: Tensor, top_k: int, is_squashed: bool) -> Tensor:
         scores_BSE = ranked.detach().float().reshape(-1, self.positions, self.stock.experts)
-        bias = operator.attrgetter(self.stock.bias)(self.stock.block) if self.stock.bias else None
+        bias = getattr(*self.stock.bias_owner()) if self.stock.bias else None
         if bias is not None:
             scores_BSE = scores_BSE - bias.detach().view(-1)
         elif not is_squashed:

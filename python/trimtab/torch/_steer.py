@@ -8,7 +8,6 @@
 from __future__ import annotations
 
 import dataclasses
-import operator
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
@@ -90,8 +89,7 @@ def steer(
     for stock in found:
         _make_own_bias_a_buffer(stock)
         if stock.bias:
-            path, _, name = stock.bias.rpartition(".")
-            _KeepsPrecision(stock.block.get_submodule(path), name)
+            _KeepsPrecision(*stock.bias_owner())
     save_routers_with_adapters()
     padding = Padding(model)
     for stock, router, state in zip(found, routers, states):
@@ -100,7 +98,7 @@ def steer(
         usable = {name: it for name, it in state.items() if it.shape == shapes.get(name)}
         router.load_state_dict(usable)
         if stock.bias and OWN_BIAS in state:
-            bias = operator.attrgetter(stock.bias)(stock.block).detach()
+            bias = getattr(*stock.bias_owner()).detach()
             bias.copy_(state[OWN_BIAS].view_as(bias))
         device = next(stock.module.parameters(), next(stock.block.parameters())).device
         stock.module.add_module("steering", router.to(device).train(stock.module.training))
@@ -115,11 +113,10 @@ def steer(
 
 def _make_own_bias_a_buffer(stock: StockRouter) -> None:
     """It keeps its name in `state_dict`, and its values."""
-    if stock.bias and isinstance(bias := operator.attrgetter(stock.bias)(stock.block), nn.Parameter):
+    if stock.bias and isinstance(bias := getattr(*stock.bias_owner()), nn.Parameter):
         if hasattr(bias, "device_mesh"):
             raise ValueError(f"the bias of {stock.path} is sharded already; call steer() before FSDP")
-        path, _, name = stock.bias.rpartition(".")
-        owner = stock.block.get_submodule(path)
+        owner, name = stock.bias_owner()
         delattr(owner, name)
         owner.register_buffer(name, bias.detach())
 

@@ -145,7 +145,8 @@ class Guard:
         mixes_masks: Whether the trial saw a sequence's loss change with the others' masks. Only chat data has any.
         constants: The dense tensors that nothing trains, and whose values as built the trial found in a cache or a view.
         watches_views: Whether a view that only some steps read stops the job. An earlier version's job goes on as it was.
-        tries_large_batches: Likewise, whether the checks on real tokens do, beyond two short sequences.
+        tries_large_batches: Likewise, whether the checks on real tokens do, beyond two short sequences. So it is with
+            gradients that are not linear, and with items that come or go around a layer's call.
         hooks_ask_for_step: Whether the trial saw a hook on an expert's weight do so.
     """
 
@@ -300,11 +301,17 @@ class Guard:
             self._read_in[layer] = [it for it in self._read if it[0] in modules]
         now = self._marker.marks(self._values_of(self._read_in[layer]))
         before = {name: beginning.attributes[name] for name in now if name in beginning.attributes}
+        if self.tries_large_batches:
+            owners = {self._prefixes[it] + name for it, names in self._read_in[layer] for name in names}
+            before = {name: it for name, it in beginning.attributes.items() if _owner(name) in owners}
         renewed = self._renewed[beginning.is_training]
         names = changed(before, now)
         names = [it for it in names if (has_one_mode if it.endswith(".training") else _pattern(it) not in renewed)]
         shared = of_experts or {name: it for name, it in beginning.attributes.items() if name.startswith(SHARED)}
-        return names + sorted({_pattern(it) for it in changed(shared, self.variables())})
+        now = self.variables()
+        # An added item may be a log's, but also the top of a stack that is gone when the pass ends.
+        added = now.keys() - shared.keys() if self.tries_large_batches else ()
+        return names + sorted({_pattern(it) for it in (*changed(shared, now), *added)})
 
     def variables(self) -> Marks:
         return self._marker.marks(self._watched_variables())

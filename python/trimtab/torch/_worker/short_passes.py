@@ -47,6 +47,8 @@ _ROWS_TRIED = 4
 _SAMPLED_EVERY = 100
 # About what such a batch may hold at once, if it has more tokens than a token chunk.
 _LARGE_BATCH_VALUES = 1 << 22
+# Plain PyTorch takes the mean of the losses, and a job their sum. So a batch's parts are tried with a loss this much smaller.
+_LOSS_SCALE = 1 / 1024
 
 _Values = dict[str, Tensor]
 # By name, the values of each token or sequence, and samples of the gradients.
@@ -108,6 +110,19 @@ def refuse_mixing_among_many(worker: Worker, step: int, is_training: bool, text_
             found = difference(0, halves)
     if found:
         raise mixes_sequences(step, is_training, f"{found} if a sequence is one of {count}")
+
+
+def refuse_mixed_gradients(worker: Worker, step: int, text_BS: Tensor) -> None:
+    """Fails unless many short sequences of `text_BS` have the gradient of their two halves."""
+    model, length = worker.model, worker.job["trial_seq_len"]
+    values_per_token = model.vocab + 16 * model.hidden * len(model.layers)
+    tokens = max(text_BS.numel(), _LARGE_BATCH_VALUES // values_per_token)
+    count, found = min(worker.job["sequences"], tokens // length) // 2 * 2, None
+    # A model need not accept more sequences than a token chunk has.
+    with contextlib.suppress(Exception), leaving_nothing(worker):
+        found = count > 2 and _lasting_difference(worker, step, True, text_BS, count)
+    if found:
+        raise mixes_sequences(step, True, f"{found} if {count} sequences are cut into halves")
 
 
 def refuse_reading(worker: Worker, step: int, names: list[str], since: int, left: Attributes | None = None) -> None:
@@ -329,15 +344,17 @@ def _varies(worker: Worker, step: int, is_training: bool, tokens_BS: Tensor) -> 
     return not all(torch.equal(first.nan_to_num(), it.nan_to_num()) for it in others)
 
 
-def _lasting_difference(worker: Worker, step: int, is_training: bool, text_BS: Tensor | None) -> str | None:
+def _lasting_difference(
+    worker: Worker, step: int, is_training: bool, text_BS: Tensor | None, count: int = 2
+) -> str | None:
     # Most models neither draw random numbers nor round, and watching every operation takes long.
     if not worker.may_differ_by_chance:
-        if not _difference(worker, step, is_training, short_tokens(worker, step, 0, text_BS), None):
+        if not _difference(worker, step, is_training, short_tokens(worker, step, 0, text_BS, count), None):
             return None
         worker.may_differ_by_chance = True
     halves, difference = Halves(are_widened=True), None
     for attempt in range(ATTEMPTS):
-        tokens_BS = short_tokens(worker, step, attempt, text_BS)
+        tokens_BS = short_tokens(worker, step, attempt, text_BS, count)
         try:
             difference = _difference(worker, step, is_training, tokens_BS, halves)
         except (AssertionError, RuntimeError, TypeError, ValueError):
@@ -356,9 +373,11 @@ def _difference(
     """Without `halves`, the model runs as it is written."""
     choices: dict[int, Tensor] = {}
     whole = run_dense(worker, step, is_training, tokens_BS, choices, halves)
+    # A small gradient could vanish in 16 bits.
+    scale = 1.0 if not worker.guard.tries_large_batches else 0.5 if halves and halves.round else _LOSS_SCALE
+    run = functools.partial(run_dense, worker, step, is_training, halves=halves, loss_scale=scale)
     (first, d_first), (second, d_second) = (
-        run_dense(worker, step, is_training, it, {at: of.chunk(2)[number] for at, of in choices.items()}, halves)
-        for number, it in enumerate(tokens_BS.chunk(2))
+        run(it, {at: of.chunk(2)[number] for at, of in choices.items()}) for number, it in enumerate(tokens_BS.chunk(2))
     )
     forward = {name: torch.cat([first[name], second[name]]) for name in first}
     gradients = d_first | {name: it + d_first.get(name, 0) for name, it in d_second.items()}
@@ -422,22 +441,25 @@ def run_dense(
     metrics: dict[str, float] | None = None,
     is_forward_only: bool = False,
     unit: int = UNIT,
+    loss_scale: float = 1.0,
 ) -> _Outcome:
-    """Takes tokens, or inputs and targets. Adds any `choices` that are missing.
+    """Takes tokens, or inputs and targets. Adds any `choices` that are missing. The gradients are divided by `loss_scale`.
 
     It must be guarded unless a real pass of that step has been.
     """
     model, forward, samples = worker.model, _Values(), collections.defaultdict[Tensor, _Values](dict)
 
     def take_gradient(weight: Tensor, first: int, gradient: Tensor) -> None:
-        samples[weight][f" from row {first} on" * bool(first)] = sample(gradient)
+        samples[weight][f" from row {first} on" * bool(first)] = sample(gradient) / loss_scale
 
     worker.take_gradient = take_gradient
     around = WithoutRandomness(halves) if halves else contextlib.nullcontext()
     parts = (tokens_BS[:, :-1], tokens_BS[:, 1:]) if isinstance(tokens_BS, Tensor) else tokens_BS
     batch = parts[0].contiguous(), parts[1].contiguous()
     # A share of zero leaves out the terms of `add_loss`, which may be those of a chunk.
-    this = worker.start_pass(unit, step, *batch, is_training, around, target_share=0.0, is_eager=True, is_forward_only=is_forward_only)
+    this = worker.start_pass(
+        unit, step, *batch, is_training, around, loss_scale, target_share=0.0, is_eager=True, is_forward_only=is_forward_only
+    )
     this.is_silent, this.is_guarded = True, is_guarded
     this.attributes = left or this.attributes
     answers: Answers = {("scores", number): (it,) for number, it in choices.items()}

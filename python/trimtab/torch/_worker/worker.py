@@ -42,7 +42,7 @@ from .passes import HostRuntime, OtherChoices, Pass, Stop
 from .real_batches import refuse_mixing_in_chunk
 from .short_passes import (
     is_sampled,
-    refuse_mixing,
+    refuse_mixed_gradients, refuse_mixing,
     refuse_mixing_among_many,
     refuse_other_calls,
     refuse_reading,
@@ -444,6 +444,8 @@ class Worker:
         if self._may_mix and self.guard.tries_large_batches and not ended.is_silent:
             if ended.checks_model:
                 refuse_mixing_among_many(self, step, is_training, text_BS)
+                if is_training and (is_sampled(step) or self.guard.has_schedule):
+                    refuse_mixed_gradients(self, step, text_BS)
                 if ended.is_compiled and (is_sampled(step) or self.guard.has_schedule):
                     self._switches.judge_uncompiled(ended)
             if is_sampled(step) and (is_training or ended.checks_model):
