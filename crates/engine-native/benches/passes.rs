@@ -86,7 +86,6 @@ fn main() {
         steps: 9,
         seed: 1,
         logits_per_bias: None,
-        fits_offsets: true,
         rounds_without_bias: false,
     };
     let (engine, mut timer) = (NativeEngine::new(job), Timer::default());

@@ -170,7 +170,6 @@ pub(crate) fn job<'a>(
         steps: 10,
         seed: 1,
         logits_per_bias: None,
-        fits_offsets: true,
         rounds_without_bias: false,
     }
 }

@@ -112,7 +112,6 @@ fn a_token_chunk_and_a_thread_hold_what_the_planner_expects() {
             steps: 1,
             seed: 1,
             logits_per_bias: None,
-            fits_offsets: true,
             rounds_without_bias: false,
         };
         // One plan serves every processor, so it is for the instructions that need the most. Those for bfloat16 pack a head in less.

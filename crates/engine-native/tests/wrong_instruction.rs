@@ -170,7 +170,6 @@ fn job<'a>(model: &'a ModelConfig, precision: Precision, optimizer: &'a Optimize
         steps: 1,
         seed: 1,
         logits_per_bias: None,
-        fits_offsets: true,
         rounds_without_bias: false,
     }
 }

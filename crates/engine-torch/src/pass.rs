@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytemuck::cast_slice;
-use trimtab_model::absorption::Fit;
 use trimtab_model::{EngineError, MetricSums, MoeGradient, Pass, PassOptions, UnitGradient, Weights};
-use trimtab_numerics::Path;
 
 use crate::connection::Failure;
 use crate::engine::Shared;
@@ -149,15 +147,13 @@ impl Pass for TorchPass {
 
     fn set_choices(&mut self, experts_tk: &[u32], scores_tk: &[f32]) -> Result<(), EngineError> {
         self.resume(Some(&[cast_slice(experts_tk)]), Stop::Rows(self.layer), None)?;
-        if self.options.training && !self.engine.job.probed().absorbing_routers.is_empty() {
-            let (hidden, experts) = (self.engine.description.hidden, self.engine.description.experts);
-            let has_own_inputs = !self.own_inputs_td.is_empty();
-            let inputs_td = if has_own_inputs { &self.own_inputs_td } else { &self.rows_td };
-            let fit = match self.engine.job.fits_offsets {
-                true => Some(Fit::new(Path::chosen(), inputs_td, experts_tk, hidden, experts)),
-                false => has_own_inputs.then(|| Fit::in_series(inputs_td, experts_tk, hidden, experts)),
-            };
-            self.router_inputs.push(RouterInput::new(scores_tk, inputs_td, hidden, fit));
+        let job = &self.engine.job;
+        if self.options.training && !job.learns_bias && !job.probed().absorbing_routers.is_empty() {
+            let model = &self.engine.description;
+            self.router_inputs.push(match self.own_inputs_td.is_empty() {
+                true => RouterInput::new(scores_tk, &self.rows_td, model.hidden),
+                false => RouterInput::of_its_own(scores_tk, experts_tk, &self.own_inputs_td, model),
+            });
         }
         Ok(())
     }

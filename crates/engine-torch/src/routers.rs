@@ -5,9 +5,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use trimtab_model::UnitGradient;
 use trimtab_model::absorption::{Fit, INPUT_SCALE, offset_sums, offsets_and_direction};
 use trimtab_model::torch::{Probe, RouterPart};
+use trimtab_model::{ModelDescription, UnitGradient};
 use trimtab_numerics::View;
 
 pub struct Routers {
@@ -26,12 +26,23 @@ pub struct RouterInput {
 }
 
 impl RouterInput {
-    pub fn new(scores_tk: &[f32], inputs_td: &[f32], hidden: usize, fit: Option<Fit>) -> Self {
+    pub fn new(scores_tk: &[f32], inputs_td: &[f32], hidden: usize) -> Self {
         let mut sum_d = vec![0.0; hidden];
         for input_d in inputs_td.chunks_exact(hidden) {
             sum_d.iter_mut().zip(input_d).for_each(|(sum, input)| *sum += input * INPUT_SCALE);
         }
-        Self { scores_tk: scores_tk.to_vec(), sum_d, fit }
+        Self { scores_tk: scores_tk.to_vec(), sum_d, fit: None }
+    }
+
+    /// For a router whose inputs are not its experts', and so need not come from a norm.
+    pub fn of_its_own(
+        scores_tk: &[f32],
+        experts_tk: &[u32],
+        inputs_td: &[f32],
+        model: &ModelDescription,
+    ) -> Self {
+        let fit = Fit::new(inputs_td, experts_tk, model.hidden, model.experts);
+        Self { fit: Some(fit), ..Self::new(scores_tk, inputs_td, model.hidden) }
     }
 }
 

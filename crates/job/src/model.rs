@@ -4,7 +4,14 @@ use trimtab_balance::Shape;
 use trimtab_model::torch::Probe;
 use trimtab_model::{ModelDescription, NativeJob};
 
-use crate::Job;
+use crate::{Job, JobSpec, Rule};
+
+impl JobSpec {
+    /// Whether the routers absorb the bias through [their gradient](trimtab_balance::Controller::bias_coefficients).
+    pub fn routers_learn_bias(&self) -> bool {
+        self.follows(Rule::LearnsBias) && self.absorbs_bias() && self.balance.moves_bias()
+    }
+}
 
 impl Job {
     /// The model's shape and costs. This is much cheaper than making the engine.
@@ -32,19 +39,22 @@ impl Job {
             shortcuts: spec.shortcuts(),
             head_samples,
             logits_per_bias: spec.balance.logits_per_bias(),
-            fits_offsets: spec.follows(crate::Rule::FitsOffsets),
-            rounds_without_bias: spec.follows(crate::Rule::UnbiasedWeights),
+            rounds_without_bias: spec.follows(Rule::UnbiasedWeights),
             optimizer,
             steps: spec.steps,
             seed: spec.seed,
         }
     }
 
-    /// Whether each step moves a share of the controllers' bias into the routers. A rate of 0 leaves every weight as it is.
+    /// Whether each step adds a share of the bias to the routers' weights instead, as earlier jobs do.
+    /// A rate of 0 leaves every weight as it is.
     pub fn moves_bias_into_routers(&self) -> bool {
         let has_rate =
             || self.spec.optimizer.lr > 0.0 || self.spec.probe().is_some_and(Probe::absorbs_at_own_rate);
-        self.spec.absorbs_bias() && self.spec.balance.moves_bias() && has_rate()
+        self.spec.absorbs_bias()
+            && self.spec.balance.moves_bias()
+            && !self.spec.routers_learn_bias()
+            && has_rate()
     }
 
     /// What the balance controller of an MoE layer needs to know of this job.

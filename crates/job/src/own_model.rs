@@ -200,10 +200,10 @@ impl JobSpec {
             sequences: layout.sequences,
             chunk_sequences: layout.chunk_sequences,
             expert_chunk_rows: self.batch_layouts().map(|it| it.expert_chunk_rows).fold(0, usize::max),
-            has_aux_loss: self.balance.controller == ControllerKind::Aux,
+            has_aux_loss: self.balance.controller == ControllerKind::Aux || self.routers_learn_bias(),
             overrides_choices: self.overrides_choices(),
             moves_bias,
-            fits_offsets: self.follows(crate::Rule::FitsOffsets),
+            learns_bias: self.routers_learn_bias(),
             row_precision: self.exchange.precision,
             asked: Default::default(),
         }

@@ -83,8 +83,8 @@ table! {
     CausalOrder = 4096, Gradients, 16, JobSpec::suits_causal_order;
     /// See [`trimtab_model::Shortcuts::longer_spans`].
     LongerSpans = 8192, Gradients, 16, JobSpec::takes_shortcuts;
-    /// See [`trimtab_model::absorption::Fit`], and journal/bugs/balance/experts-that-run-away.md.
-    FitsOffsets = 16384, Gradients, 16, |it| it.absorbs_bias() && it.balance.moves_bias();
+    /// See [`JobSpec::routers_learn_bias`], and journal/bugs/balance/experts-that-run-away.md.
+    LearnsBias = 16384, Gradients, 17, |it| it.absorbs_bias() && it.balance.moves_bias();
     /// See [`trimtab_model::NativeJob::rounds_without_bias`]. It also holds for an export in bfloat16.
     UnbiasedWeights = 32768, Gradients, 17, |it| it.init.is_some();
 }

@@ -1,5 +1,7 @@
 //! Moves the controller's bias into a router's weights, for a class that has no selection bias.
 //!
+//! Only jobs without rule 16384 do this. Nothing bounds what they add up, and a long job can ruin its routers so.
+//!
 //! Nearly every token's input has the same component along the batch's mean, so a router's weights in that direction act
 //! as a bias on its logits. Each update adds a share of `bias / p` to them, where `p` is the mean score of a token's
 //! weakest choice, and the controller gives up the same share. A bias on the logits needs no such `p`.
@@ -7,8 +9,6 @@
 //!
 //! Invariant: all that an update needs is added up as a part of the gradient. So it is the same on any hosts, and the
 //! gradient log replays it.
-
-use trimtab_numerics::{Path, Vector, add_scaled, dispatch, dot};
 
 use crate::ABSORBED_BIAS_SHARE;
 
@@ -40,45 +40,22 @@ pub struct Fit {
     size: f32,
     /// What the mean token of each expert gains of an offset, from -1 to 1.
     gains_e: Vec<f32>,
-    /// Each expert's tokens, in shares of the chunk. Without them, the chunk has the same say about every expert.
-    shares_e: Option<Vec<f32>>,
 }
 
 impl Fit {
     /// `experts_tk` are the tokens' choices.
-    pub fn new(path: Path, inputs_td: &[f32], experts_tk: &[u32], hidden: usize, experts: usize) -> Self {
-        let products_t = dispatch!(path, products_with_self_and_sum(inputs_td, hidden));
-        let mut shares_e = vec![0.0; experts];
-        for &expert in experts_tk {
-            if let Some(share) = shares_e.get_mut(expert as usize) {
-                *share += experts as f32 / experts_tk.len() as f32;
-            }
-        }
-        Self { shares_e: Some(shares_e), ..Self::from_products(&products_t, experts_tk, hidden, experts) }
-    }
-
-    /// Without shares and from far slower sums. It has the bits of the jobs that fitted only routers with inputs of their own.
-    pub fn in_series(inputs_td: &[f32], experts_tk: &[u32], hidden: usize, experts: usize) -> Self {
+    pub fn new(inputs_td: &[f32], experts_tk: &[u32], hidden: usize, experts: usize) -> Self {
+        let (inputs, tokens) = (|| inputs_td.chunks_exact(hidden), inputs_td.len() / hidden);
         let mut sum_d = vec![0.0; hidden];
-        for input_d in inputs_td.chunks_exact(hidden) {
+        for input_d in inputs() {
             sum_d.iter_mut().zip(input_d).for_each(|(sum, &input)| *sum += f64::from(input));
         }
-        let products_t = Vec::from_iter(inputs_td.chunks_exact(hidden).map(|input_d| {
-            let input_d = || input_d.iter().map(|&it| f64::from(it));
-            [input_d().map(|it| it * it).sum(), input_d().zip(&sum_d).map(|(it, sum)| it * sum).sum()]
-        }));
-        Self::from_products(&products_t, experts_tk, hidden, experts)
-    }
-
-    /// `products_t` are those of each token's input with itself, and with the sum of all.
-    fn from_products(products_t: &[[f64; 2]], experts_tk: &[u32], hidden: usize, experts: usize) -> Self {
-        let tokens = products_t.len();
         let (mut size, mut total, mut along_e) = (0.0, 0.0, vec![(0.0, 0.0); experts]);
-        for (&[squared, with_sum], experts_k) in
-            products_t.iter().zip(experts_tk.chunks_exact(experts_tk.len() / tokens))
-        {
+        for (input_d, experts_k) in inputs().zip(experts_tk.chunks_exact(experts_tk.len() / tokens)) {
+            let input_d = || input_d.iter().map(|&it| f64::from(it));
+            let squared = input_d().map(|it| it * it).sum::<f64>();
             // Along the sum of the other tokens, since in a small chunk its own part would outweigh theirs.
-            let along = with_sum - squared;
+            let along = input_d().zip(&sum_d).map(|(it, sum)| it * sum).sum::<f64>() - squared;
             (size, total) = (size + (squared / hidden as f64).sqrt(), total + along);
             for &expert in experts_k {
                 if let Some((sum, count)) = along_e.get_mut(expert as usize) {
@@ -90,41 +67,18 @@ impl Fit {
             true => (sum / count / (total / tokens as f64)).clamp(-1.0, 1.0) as f32,
             false => 1.0,
         };
-        Self {
-            size: (size / tokens as f64) as f32,
-            gains_e: along_e.into_iter().map(gain).collect(),
-            shares_e: None,
-        }
+        Self { size: (size / tokens as f64) as f32, gains_e: along_e.into_iter().map(gain).collect() }
     }
 
     /// Weighs each offset by its gain. An expert that is lowered along the mean is left with the tokens that point away
-    /// from it, and to lower it further would raise it for those, without end. Its tokens often come in bursts, so
-    /// a chunk counts by how many of them it has. To raise an expert wins it tokens along the mean, and needs no such care.
+    /// from it, and to lower it further would raise it for those, without end.
     ///
     /// Each token also counts as `size`. That cancels between the offsets and their direction, but for the floor of the
     /// mean's length, which thus follows the inputs' own.
     pub fn apply(&self, offset_sums: &mut [f32]) {
-        for (expert, (sum, gain)) in offset_sums.iter_mut().zip(&self.gains_e).enumerate() {
-            *sum *= match &self.shares_e {
-                None => *gain,
-                Some(shares_e) if *sum < 0.0 => gain * shares_e[expert],
-                Some(_) => 1.0,
-            };
-        }
-        offset_sums[self.gains_e.len()] *= self.size;
+        let factors = self.gains_e.iter().chain([&self.size]);
+        offset_sums.iter_mut().zip(factors).for_each(|(sum, factor)| *sum *= factor);
     }
-}
-
-#[inline(always)]
-fn products_with_self_and_sum<V: Vector>(inputs_td: &[f32], hidden: usize) -> Vec<[f64; 2]> {
-    let (mut sum_d, mut products_t) = (vec![0.0; hidden], Vec::with_capacity(inputs_td.len() / hidden));
-    for input_d in inputs_td.chunks_exact(hidden) {
-        add_scaled::<V>(&mut sum_d, 1.0, input_d);
-    }
-    for input_d in inputs_td.chunks_exact(hidden) {
-        products_t.push([dot::<V>(input_d, input_d).into(), dot::<V>(input_d, &sum_d).into()]);
-    }
-    products_t
 }
 
 /// The part of an expert's `bias` that an update takes over, and that the controller therefore gives up.
@@ -153,14 +107,6 @@ pub fn offsets_and_direction(sums: &[f32], experts: usize) -> Option<(Vec<f32>, 
 mod tests {
     use super::*;
 
-    type MakeFit = fn(&[f32], &[u32], usize) -> Fit;
-
-    /// For inputs of one value: the fit of new jobs, and that of earlier ones.
-    const FITS: [MakeFit; 2] = [
-        |inputs_t, experts_t, experts| Fit::new(Path::chosen(), inputs_t, experts_t, 1, experts),
-        |inputs_t, experts_t, experts| Fit::in_series(inputs_t, experts_t, 1, experts),
-    ];
-
     #[test]
     fn the_controller_gives_up_as_many_logits_as_the_router_takes_over() {
         let bias_e = [-0.6, -0.01, 0.0, 0.03, 0.2];
@@ -175,9 +121,9 @@ mod tests {
     fn the_logits_gain_the_same_whatever_the_size_of_the_inputs() {
         // The first mean is below the floor, and so gets a quarter of its offset.
         for (mean, expected) in [(0.5, 0.025), (3.0, 0.1)] {
-            for (size, fit) in [0.02, 1.0, 30.0].into_iter().flat_map(|size| FITS.map(|fit| (size, fit))) {
+            for size in [0.02, 1.0, 30.0] {
                 let mut offsets = sums_of_offsets(&[1.0], 1.0, 100.0);
-                fit(&[size; 100], &[0; 100], 1).apply(&mut offsets);
+                Fit::new(&[size; 100], &[0; 100], 1, 1).apply(&mut offsets);
                 let sums = [offsets, vec![100.0 * mean * size * INPUT_SCALE]].concat();
                 let (offsets_e, direction_d) = offsets_and_direction(&sums, 1).unwrap();
                 let gain = offsets_e[0] * direction_d[0] * mean * size;
@@ -187,25 +133,12 @@ mod tests {
     }
 
     #[test]
-    fn chunks_without_an_experts_tokens_do_not_outvote_the_one_that_has_them() {
-        let chunks = [[4.0, 4.0, 4.0, -2.0], [4.0; 4], [4.0; 4], [4.0; 4]].map(|inputs_t| {
-            let mut offsets = sums_of_offsets(&[0.0, -1.0], 1.0, 4.0);
-            Fit::new(Path::chosen(), &inputs_t, &inputs_t.map(|it| u32::from(it < 0.0)), 1, 2)
-                .apply(&mut offsets);
-            offsets[1]
-        });
-        assert!(chunks.iter().sum::<f32>() > 0.0, "{chunks:?}");
-    }
-
-    #[test]
     fn a_busy_expert_is_lowered_for_its_own_tokens_even_if_they_point_away_from_the_mean() {
         let (inputs_t, experts_t) = ([4.0, 4.0, 4.0, -2.0], [0, 0, 0, 1]);
-        for fit in FITS {
-            let mut offsets = sums_of_offsets(&[0.0, -1.0], 1.0, 4.0);
-            fit(&inputs_t, &experts_t, 2).apply(&mut offsets);
-            let sums = [offsets, vec![10.0 * INPUT_SCALE]].concat();
-            let (offsets_e, direction_d) = offsets_and_direction(&sums, 2).unwrap();
-            assert!(offsets_e[1] * direction_d[0] * inputs_t[3] < 0.0);
-        }
+        let mut offsets = sums_of_offsets(&[0.0, -1.0], 1.0, 4.0);
+        Fit::new(&inputs_t, &experts_t, 1, 2).apply(&mut offsets);
+        let sums = [offsets, vec![10.0 * INPUT_SCALE]].concat();
+        let (offsets_e, direction_d) = offsets_and_direction(&sums, 2).unwrap();
+        assert!(offsets_e[1] * direction_d[0] * inputs_t[3] < 0.0);
     }
 }

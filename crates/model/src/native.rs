@@ -67,8 +67,6 @@ pub struct NativeJob<'a> {
     pub shortcuts: Shortcuts,
     /// What the controller's bias is worth, if that is added to the logits and not to the scores.
     pub logits_per_bias: Option<f32>,
-    /// Whether every router that absorbs the bias has a [`Fit`](crate::absorption::Fit), and not only one with an input of its own.
-    pub fits_offsets: bool,
     /// Whether the rounding of weights suits those that began on a grid. See [`trimtab_numerics::round_to_bf16_unbiased`].
     pub rounds_without_bias: bool,
     /// The optimizer's settings.

@@ -38,14 +38,14 @@ pub struct TorchJob {
     pub chunk_sequences: usize,
     /// The most rows in an expert chunk.
     pub expert_chunk_rows: usize,
-    /// Whether the balance controller adds a term to the loss.
+    /// Whether the balance controller adds a term to the gradient.
     pub has_aux_loss: bool,
     /// Whether a bias or a capacity may give a token other experts than its router would.
     pub overrides_choices: bool,
     /// Whether the balance controller changes the routers' bias.
     pub moves_bias: bool,
-    /// As [`NativeJob::fits_offsets`](crate::NativeJob::fits_offsets).
-    pub fits_offsets: bool,
+    /// Whether routers absorb the bias through their gradient, so that the host adds nothing to their weights.
+    pub learns_bias: bool,
     /// What the rows that travel to the experts are rounded to.
     pub row_precision: RowPrecision,
     /// Only the client's trial has this.
