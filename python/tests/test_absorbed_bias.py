@@ -20,6 +20,9 @@ from trimtab.torch import from_pretrained
 from trimtab.torch._worker.probe import describe
 from trimtab.torch._worker.worker import Worker, build
 
+# A job of an earlier release adds offsets to its routers. At this rate, nothing else moves a weight.
+ONLY_OFFSETS = {"rules": 0, "optimizer.lr": 1e-30}
+
 
 def heldout_loss_in_transformers(keys, folder):
     model = transformers.AutoModelForCausalLM.from_pretrained(folder)
@@ -27,14 +30,14 @@ def heldout_loss_in_transformers(keys, folder):
 
 
 def test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts(root, pool, tmp_path):  # noqa: F811
-    # A chunk has 65,536 weights, and a router 67,840. At this rate, nothing but the bias moves a weight.
+    # A chunk has 65,536 weights, and a router 67,840.
     sizes = {"hidden_size": 424, "num_experts": 160, "intermediate_size": 4, "initializer_range": 0.02}
     args = FAMILIES["Olmoe"][1] | sizes
     torch.manual_seed(0)
     start = transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=256, **args))
     start.model.embed_tokens.weight.data += 0.03
     start.save_pretrained(root / "start")
-    keys = {"model.args": args, "init.path": root / "start", "optimizer.lr": 1e-30, "steps": 20}
+    keys = {"model.args": args, "init.path": root / "start", "steps": 20} | ONLY_OFFSETS
     keys = job_of(root, "Olmoe", EXACT | keys | {"balance.controller": "steer", "save.keep_every": 18})
     job = pool.submit(keys).wait()
     assert job.fork(18, hosts=3, set={"min_hosts": 3}).wait().status().digest == job.status().digest
@@ -53,29 +56,6 @@ def test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts(root, 
         return torch.stack([it.topk(2).indices.flatten().bincount().max() for it in logits])
 
     assert (busiest(transformers.AutoModelForCausalLM.from_pretrained(tmp_path)) < busiest(start) / 2).all()
-
-
-@pytest.mark.parametrize("engine", [{}, {"model.code": "transformers:auto"}], ids=["built-in", "PyTorch"])
-def test_a_busy_expert_whose_tokens_point_away_from_the_mean_does_not_run_away(root, pool, tmp_path, engine):  # noqa: F811
-    torch.manual_seed(0)
-    sizes = {"hidden_size": 32, "num_hidden_layers": 1, "num_attention_heads": 2, "intermediate_size": 8}
-    config = transformers.OlmoeConfig(vocab_size=256, num_experts=16, num_experts_per_tok=1, **sizes)
-    start, router = transformers.OlmoeForCausalLM(config), "model.layers.0.mlp.gate.weight"
-    # The vowels, which are several shares of the tokens, point away from all others, and the first expert has them.
-    start.model.embed_tokens.weight.data[:, 0] = 0.1
-    start.model.embed_tokens.weight.data[list(b"aeiou"), 0] = -0.1
-    start.get_parameter(router).data[0, 0] = -0.5
-    start.save_pretrained(base := root / f"opposed-{len(engine)}")
-    keys = {"data.path": root / "data", "init.path": base, "steps": 20, "tokens_per_step": 2048}
-    keys |= engine | {"model.seq_len": 32, "optimizer.lr": 1e-30, "balance.controller": "steer"}
-
-    def weight_after(rules):
-        job = pool.submit(keys | rules).wait()
-        job.export(tmp_path / job.id)
-        return load_file(tmp_path / job.id / "model.safetensors")[router][0, 0].item()
-
-    assert weight_after({"rules": 0}) < -1, "a job without the rule no longer shows the fault"
-    assert -0.5 < weight_after({}) < 0
 
 
 GEMMA = {"model.code": MODELS / "stock", "model.args": tiny("Gemma4")}
@@ -121,7 +101,7 @@ def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(roo
         layer.router.scale.data.neg_()
         layer.router.proj.weight.data.normal_()
     start.save_pretrained(root / "gemma")
-    keys = {"init.path": root / "gemma", "optimizer.lr": 1e-30, "steps": 20}
+    keys = {"init.path": root / "gemma", "steps": 20} | ONLY_OFFSETS
     keys = job_of(root, "Olmoe", EXACT | GEMMA | keys | {"balance.controller": "steer"})
     job = pool.submit(keys).wait()
     job.export(tmp_path)

@@ -91,7 +91,9 @@ WRAPPED = {
 @pytest.mark.parametrize("family", ["glm4_moe", "qwen3_moe"])
 @pytest.mark.parametrize("steers_first", [True, False])
 @pytest.mark.parametrize("kind", WRAPPED)
-def test_a_router_that_peft_wraps_or_copies_counts_only_real_tokens_and_is_saved(tmp_path, family, steers_first, kind):
+def test_a_router_that_peft_wraps_or_copies_counts_only_real_tokens_and_is_saved(
+    tmp_path, family, steers_first, kind
+):
     base, tokens = random_models.save(family, 1, tmp_path / "base"), torch.randint(1, 16, (8, 32))
     mask = (torch.arange(32) < 20).expand(8, -1).long()
 

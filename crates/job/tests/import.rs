@@ -155,7 +155,7 @@ fn a_job_that_did_not_store_side_files_gets_them_from_a_folder_with_the_same_set
     let write = |name: &str, bytes: &[u8]| fs::write(folder.path().join(name), bytes).unwrap();
     write(ExportFile::Weights.name(), &weights);
     write(ExportFile::Config.name(), &source.config_json(None, 0).unwrap());
-    let init = [format!("init.path={}", folder.path().display())];
+    let init = [format!("init.path={}", folder.path().display()), "rules=0".into()];
     let bind = || Job::bind(JobSpec::parse(text, &init).unwrap(), &data).unwrap();
     let (saved, roots, side) = (bind(), Default::default(), "preprocessor_config.json");
     write(side, b"{}");

@@ -20,3 +20,5 @@
 | [E19](e19-samples-that-a-loss-leaves-unchecked.md) | Losses lowered the share of work that was checked. |
 | [E12](e12-errors-that-repeat-outside-the-units.md) | An update or a choice of experts that was always wrong passed every check. |
 | [E13](e13-errors-that-cancel.md) | Wrong multiplications that cancelled passed a product's checksum. |
+| [RS1, RS4](rs1-rs4-weights-on-a-grid.md) | A job that tuned published weights computed with other weights than it exported. |
+| [CN4, CN5](cn4-cn5-rules-of-ramps-and-forks.md) | A ramp and a fork got the wrong arithmetic. |

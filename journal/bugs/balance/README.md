@@ -24,6 +24,6 @@
 | [E48, E62, E66](e48-e62-e66-load-was-judged-loosely.md) | The load was judged more loosely than it is promised. |
 | [KN9](kn9-a-router-ignored-a-key.md) | `Router` accepted `leaves_full_groups` and ignored it. |
 | [KN9, the rest](kn9-kernels-rerouted-otherwise.md) | With groups, the Triton kernels rerouted otherwise than the CPU, which could pass the limit on groups. |
-| [Runaway](experts-that-run-away.md) | Absorbing the bias made the rows of a few experts grow without end. |
+| [RS2, RS3](experts-that-run-away.md) | Absorbing the bias made the routers' rows grow without end, which ruined long jobs. |
 | [Megatron's padding](padding-in-megatrons-capacity.md) | Padding pushed real tokens out of Megatron's capacity. |
 | [Stock checkpoints](stock-checkpoints-of-other-trainers.md) | A steered model of another trainer cannot load a stock checkpoint (open). |

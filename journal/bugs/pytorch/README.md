@@ -85,3 +85,5 @@
 | [TR1](tr1-a-late-schedule-of-experts.md) | A late schedule that experts read was silently ignored. |
 | [The order of tests](a-test-that-depended-on-its-process.md) | A test of compiled models failed after another file in the same process. |
 | [In a client](unconfined-code-in-a-client.md) | `submit` ran a model's code without a sandbox, unasked. |
+| [CN14, CN15](cn14-cn15-wrong-steps-in-silence.md) | Own models with a global stack, or with a gradient of their own, saved wrong steps in silence. |
+| [CN8, CN16](cn8-cn16-routers-under-peft.md) | A steered router that PEFT copied counted padding, and one that it wrapped crashed. |

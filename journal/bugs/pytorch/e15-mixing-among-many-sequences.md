@@ -20,6 +20,6 @@ A difference must show in eight tries, so rounding stops nothing. A whole batch 
 - Gradients that mix only in large or rare batches. The two checks for those run forward alone, in order to stay within a token chunk's memory.
 - Mistakes of the compiler. A compiled pass draws other random values than an uncompiled one, so a difference does not show a mistake.
 
-**Test.** The cases `sequences_mixed_in_large_batches_of_text` and `sequences_mixed_in_a_large_batch_of_one_step`, and the first four tests of `python/tests/test_real_passes.py`. `gradients_mixed_in_large_batches` is an expected failure.
+**Test.** The cases `sequences_mixed_in_large_batches_of_text` and `sequences_mixed_in_a_large_batch_of_one_step`, and the first four tests of `python/tests/test_real_passes.py`. `gradients_mixed_in_large_batches` was an expected failure until [a later fix](cn14-cn15-wrong-steps-in-silence.md).
 
 **Cost.** A sampled step has four more dense forward passes for each token chunk. One host runs about one more in every step, beside that uncompiled pass. Only jobs whose passes run the user's code pay this. These are counts, and nothing was timed.

@@ -108,7 +108,7 @@ Two later seeds with default keys, at the same sizes on other text, showed no wr
 Both had a busiest expert of 3.5 to 4.8 shares. Mixtral's lowest bias was −0.24 against −0.015, in the one layer and seed that we read, and its loss was 0.5 to 0.9% higher.
 
 In [Gemma 4](../../bugs/pytorch/e16-a-bias-that-transformers-skips.md#how-it-was-built) the runaway came on both seeds, and made one diverge. `absorption::Fit` ended it there, which supports our guess.
-Other routers [got that fix later](../../bugs/balance/experts-that-run-away.md), as rule 16384.
+It did not last in long jobs, and [a gradient has replaced the offsets](../../bugs/balance/experts-that-run-away.md).
 
 ## Decision
 

@@ -14,7 +14,7 @@ import functools
 import inspect
 import weakref
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, cast
 
 import torch
 import torch.nn.functional as F
@@ -75,7 +75,7 @@ def _without_wrappers(module: nn.Module) -> nn.Module:
     if not type(module).__module__.startswith("peft."):
         return module
     if isinstance(copies := module._modules.get("modules_to_save"), nn.ModuleDict):
-        active = (copies[it] for it in getattr(module, "active_adapters") if it in copies)
+        active = (copies[it] for it in cast(Any, module).active_adapters if it in copies)
         return next(active, module.get_submodule("original_module"))
     inner = module._modules.get("base_layer")
     return module if inner is None else _without_wrappers(inner)

@@ -168,7 +168,8 @@ class Worker:
         self._arrays = [] if job["is_trial"] else self.guard.small_arrays()
         self.arrays_as_built = Values([], self._arrays)
         self._of_experts = list(of_experts)
-        self._experts_as_built = AttributesAndClasses(self._of_experts, ())
+        in_experts = self.guard.containers(self._of_experts) if self.guard.tries_large_batches else ()
+        self._experts_as_built = AttributesAndClasses(self._of_experts, in_experts)
         self._may_mix = not predates_guard(job) and (runs_users_code or self.guard.has_schedule)
         self.may_differ_by_chance = False
         self.calls_tried: collections.deque[int] = collections.deque(maxlen=_CALLS_KEPT)
@@ -292,7 +293,9 @@ class Worker:
             self._switches.judge_stop(suspended, stop.kind, stop.layer)
         if suspended.is_guarded and stop.layer is None:
             self.guard.end(suspended.beginning, suspended.report.asked_for_step)
-            if suspended.switch and not suspended.is_compiled:
+            # `try_what_is_left` has better words for an item that has been added for good.
+            is_tried_later = suspended.is_compiled or (suspended.beginning.added and not suspended.is_silent)
+            if suspended.switch and not is_tried_later:
                 raise suspended.switch
         suspended.attributes = AttributesAndClasses(self._modules, self._containers)
         return stop
@@ -301,10 +304,12 @@ class Worker:
         """Fails if later passes depend on something that this one has left behind, and the guard has let pass."""
         step = ended.beginning.step
         refuse_other_calls(self, ended)
-        if ended.switch:
+        if ended.switch and ended.is_compiled:
             self._switches.judge_uncompiled(ended)
         if added := self.guard.first_of_their_kind(ended.beginning.added):
             refuse_reading(self, step, added, step)
+        if ended.switch and not ended.is_compiled:
+            raise ended.switch
         if unjudged := [self.guard.unjudged_since[it] for it in self.guard.first_of_their_step(ended.beginning)]:
             names, steps = zip(*reversed(unjudged))
             refuse_reading(self, step, list(names), max(steps), ended.attributes)
