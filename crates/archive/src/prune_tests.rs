@@ -20,6 +20,8 @@ struct Scene {
     archive: Archive,
     id: JobId,
     submission: Submission,
+    /// The pool that writes the next index.
+    pool: Option<String>,
 }
 
 impl Scene {
@@ -30,7 +32,7 @@ impl Scene {
             trimtab_data::write_synthetic(&folder.path().join("data"), 256, &[("text", 40_000)]).unwrap();
         let spec = JobSpec::parse("steps = 99\ndata.path = 'data'\nlora.rank = 2\nsave.keep_every = 0", &[]);
         let submission = Submission::new("ada", Job::bind(spec.unwrap(), &data).unwrap().into(), 0.0);
-        Self { archive, id: "j".parse().unwrap(), submission }
+        Self { archive, id: "j".parse().unwrap(), submission, pool: None }
     }
 
     /// Two pools pack the same frozen weights into different files.
@@ -53,7 +55,7 @@ impl Scene {
         }
         let (manifest, lost) =
             (files[files.len() - 1].id().clone(), lost.iter().map(|it| it.id().clone()).collect());
-        let index = Index { submission: self.submission.clone(), pool: None, manifest, lost };
+        let index = Index { submission: self.submission.clone(), pool: self.pool.clone(), manifest, lost };
         let catalog = self.archive.catalog(&self.id).await.unwrap();
         self.archive.add_index(&catalog, Lineage::default(), &index).await.unwrap();
     }
@@ -81,6 +83,34 @@ async fn a_kept_step_does_not_give_way_to_a_copy_that_has_lost_its_frozen_weight
         scene.prune(1).await;
         assert_eq!([scene.has(&ours).await, scene.has(&our_kept).await], [has_lost_them; 2]);
     }
+}
+
+#[tokio::test]
+async fn a_finding_after_a_prune_marks_a_job_that_another_pool_has_archived_again() {
+    let mut scene = Scene::new(Archive::on("memory", InMemory::new())).await;
+    let frozen = scene.frozen_shard("first");
+    let joined = Contribution { after_step: 0, times_quarantined: 0 };
+    let contributors = BTreeMap::from([("h1".parse().unwrap(), joined)]);
+    let [early, ours, theirs] = [(3, 1), (5, 1), (5, 2)].map(|(step, generation)| {
+        let manifest = Manifest::from_file(&scene.manifest(step, &frozen, &[])).unwrap();
+        Manifest { contributors: contributors.clone(), ..manifest }.to_file(scene.id.clone(), generation)
+    });
+    scene.pool = Some("first".into());
+    scene.add(&[&frozen, &early], &[]).await;
+    scene.add(&[&ours], &[]).await;
+    scene.submission.marks.leave_pool(Some("first"), 5);
+    scene.pool = Some("second".into());
+    scene.add(&[&theirs], &[]).await;
+    scene.prune(1).await;
+    assert!(!scene.has(&early).await);
+
+    scene.archive.objects.put(&".findings-first/h1.1".into(), "".into()).await.unwrap();
+    let catalog = scene.archive.catalog(&scene.id).await.unwrap();
+    let mut marks = Marks::default();
+    for entry in scene.archive.entries(&catalog, Lineage::default(), 5).await.unwrap() {
+        marks.merge(&entry.index.submission.marks);
+    }
+    assert!(!marks.is_empty());
 }
 
 #[tokio::test]
@@ -146,7 +176,7 @@ async fn a_writer_does_not_bring_back_the_index_that_a_prune_is_removing() {
     let frozen = scene.frozen_shard("first");
     let manifest = scene.manifest(4, &frozen, &[]);
     scene.add(&[&frozen, &manifest], &[]).await;
-    let Scene { archive, id, submission } = scene;
+    let Scene { archive, id, submission, .. } = scene;
     let listed = archive.catalog(&id).await.unwrap();
     let [removed, _] = listed.indices.keys().next().unwrap().paths(&id);
     archive.remove(&removed).await.unwrap();

@@ -111,7 +111,8 @@ impl Archiver {
         // A pool keeps a record of each job that it has had.
         let is_unknown = leader.is_unused(&index.manifest.job);
         if index.pool.as_deref().map_or(is_unknown, |pool| pool != &*self.pool_id) {
-            submission.marks.leave_pool(step);
+            submission.marks.leave_pool(index.pool.as_deref(), step);
+            submission.marks.enter_pool(&self.pool_id);
         }
         admit(Arc::make_mut(&mut submission.job));
         submission

@@ -12,6 +12,7 @@
 //! | Module | Contents |
 //! |---|---|
 //! | `error`, `cause` | Why a request fails, and how such words are kept short. |
+//! | `marks`, `newcomers` | Which steps a faulty host may have spoiled, and who has joined a job since its saved step. |
 //! | `record`, `inventory` | What the store says about a job, and what the hosts' disks hold. |
 //! | `policy`, `scheduler` | Which job runs on which hosts: the interface, and the fair-share policy. |
 //! | `config` | What a coordinator is built from. |
@@ -27,6 +28,7 @@ mod config;
 mod error;
 mod inventory;
 mod marks;
+mod newcomers;
 mod policy;
 mod record;
 mod scheduler;

@@ -47,6 +47,9 @@ pub struct Marks {
     accused: BTreeSet<HostId>,
     /// Manifests up to this step name the hosts of another pool.
     foreign_step: u64,
+    /// The id of the pool that computed the last of those steps, and the step after which it began.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    foreign_pool: Option<(String, u64)>,
 }
 
 impl Marks {
@@ -65,15 +68,26 @@ impl Marks {
         self.inherit(self.suspects(manifest, |host| findings.get(host).copied().unwrap_or(0)));
     }
 
-    /// For a job that comes to another pool with `step` as its saved step. Its hosts stay behind.
-    pub fn leave_pool(&mut self, step: u64) {
+    /// For a job that leaves `pool` for another with `step` as its saved step. Its hosts stay behind.
+    pub fn leave_pool(&mut self, pool: Option<&str>, step: u64) {
+        if !self.is_foreign(step) {
+            self.foreign_pool = pool.map(|pool| (pool.into(), self.foreign_step));
+        }
         (self.accused, self.foreign_step) = (BTreeSet::new(), step);
+    }
+
+    /// If no other pool has trained the job since `pool` did, its contributors are that pool's hosts again.
+    pub fn enter_pool(&mut self, pool: &str) {
+        if let Some((_, step)) = self.foreign_pool.take_if(|(last, _)| last == pool) {
+            self.foreign_step = step;
+        }
     }
 
     /// The marks of a job that has only the steps up to `step` from this one.
     pub fn up_to(&self, step: u64) -> Self {
         let mut marks = Self { foreign_step: self.foreign_step.min(step), ..self.clone() };
         marks.inherited.retain(|it| it.last_step_before < step);
+        marks.foreign_pool.take_if(|(_, began_after)| *began_after >= step);
         marks
     }
 
@@ -85,6 +99,15 @@ impl Marks {
     pub(crate) fn accuse(&mut self, hosts: &BTreeSet<HostId>) {
         let new = hosts.difference(&self.accused).take(ACCUSED_MAX.saturating_sub(self.accused.len()));
         self.accused.extend(Vec::from_iter(new.cloned()));
+        // A host for which there is no room may have been there from the start.
+        let others = hosts.difference(&self.accused);
+        self.inherit(
+            others.map(|host| SuspectSteps { host: host.to_string(), last_step_before: 0 }).collect(),
+        );
+    }
+
+    pub(crate) fn add_accused_of(&mut self, other: &Self) {
+        self.accused.extend(other.accused.iter().cloned());
     }
 
     pub(crate) fn accused(&self) -> &BTreeSet<HostId> {
@@ -92,7 +115,7 @@ impl Marks {
     }
 
     /// Whether the contributors in the manifest of `step` are hosts of another pool.
-    pub(crate) fn is_foreign(&self, step: u64) -> bool {
+    pub fn is_foreign(&self, step: u64) -> bool {
         step <= self.foreign_step
     }
 
@@ -140,8 +163,30 @@ mod tests {
         assert_eq!([marked(&marks, 9, 1), marked(&marks, 9, 2)], [vec![], vec![7]]);
         marks.accuse(&["h1".parse().unwrap()].into());
         assert_eq!(marked(&marks, 9, 1), [7]);
-        marks.leave_pool(9);
+        marks.leave_pool(None, 9);
         assert_eq!([marked(&marks, 9, 2), marked(&marks, 10, 2)], [vec![], vec![7]]);
+    }
+
+    #[test]
+    fn a_pools_findings_count_again_for_a_job_that_returns_untrained() {
+        let back_in_a = |step_in_b: u64, restored_at: u64| {
+            let mut marks = Marks::default();
+            for (from, to, step) in [("a", "b", 9), ("b", "c", step_in_b), ("c", "a", restored_at)] {
+                marks = marks.up_to(step);
+                marks.leave_pool(Some(from), step);
+                marks.enter_pool(to);
+            }
+            marked(&marks, restored_at, 2)
+        };
+        assert_eq!([back_in_a(9, 9), back_in_a(9, 8), back_in_a(12, 12)], [vec![7], vec![7], vec![]]);
+    }
+
+    #[test]
+    fn a_host_that_is_accused_after_many_others_still_marks_the_job() {
+        let mut marks = Marks::default();
+        marks.accuse(&(0..ACCUSED_MAX).map(|number| format!("x{number}").parse().unwrap()).collect());
+        marks.accuse(&["h1".parse().unwrap()].into());
+        assert_eq!(marked(&marks, 9, 1), [0]);
     }
 
     #[test]

@@ -57,11 +57,16 @@ impl ManifestWriter {
     pub async fn resume(assignment: &Assignment, files: &FileClient, machine: Machine) -> Self {
         let (Assignment { generation, head, copyset, .. }, job) = (assignment, &assignment.job);
         let mut writer = Self::new(job, generation, head.as_ref(), copyset, files, machine).await;
-        for (member, &times_quarantined) in assignment.members.iter().zip(&assignment.times_quarantined) {
-            let joined = Contribution { after_step: writer.manifest.step, times_quarantined };
-            let first = writer.manifest.contributors.entry(member.id.clone()).or_insert(joined);
+        let after_step = writer.manifest.step;
+        let members = (assignment.members.iter().zip(&assignment.times_quarantined)).map(
+            |(member, &times_quarantined)| {
+                (member.id.clone(), Contribution { after_step, times_quarantined })
+            },
+        );
+        for (id, joined) in assignment.earlier_members.clone().into_iter().chain(members) {
+            let first = writer.manifest.contributors.entry(id).or_insert(joined);
             // A higher count is that of another pool's host of this name, and would hide a finding against this one.
-            first.times_quarantined = first.times_quarantined.min(times_quarantined);
+            first.times_quarantined = first.times_quarantined.min(joined.times_quarantined);
         }
         writer.rollback.has_room = assignment.has_room_for_rollback;
         writer.manifest.submission = assignment.submission.clone();

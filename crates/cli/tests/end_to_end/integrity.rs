@@ -249,6 +249,37 @@ fn a_host_that_spoils_one_unit_in_ten_is_quarantined_and_its_jobs_are_marked() {
     assert_marked();
 }
 
+#[test]
+fn a_dispute_marks_a_fork_that_was_made_before_it_although_its_parent_is_deleted() {
+    static MODE: AtomicU64 = AtomicU64::new(0);
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 1 --data-root .");
+    let _host = start_faulty_host(&workspace, |site, bytes| {
+        if MODE.load(Relaxed) == 1 && site == TamperSite::UnitResult {
+            flip_signs(bytes);
+        }
+    });
+    let suspect = |job: &str| workspace.ask(&format!("status {job}"))["suspect"].take();
+    workspace.ask("submit job.toml --id parent --hosts 2 --set steps=100000 --no-wait");
+    wait_until("the host to take part", || workspace.run("steps parent --dir pool").iter().any(is_in));
+    workspace.ask("pause parent");
+    workspace.ask("fork parent --id fork --no-wait");
+    workspace.ask("cancel fork");
+    assert_eq!(suspect("fork"), json!([]));
+
+    // With only two hosts, nobody can say which one is wrong.
+    MODE.store(1, Relaxed);
+    workspace.ask("resume parent");
+    wait_until("a mark", || suspect("parent") != json!([]));
+    MODE.store(0, Relaxed);
+    let marks = suspect("parent");
+    workspace.try_run("cancel parent --dir pool");
+    workspace.ask("delete parent");
+    assert!(!faulty_host(&workspace)["reason"].to_string().contains("readmit"));
+    assert_eq!(suspect("fork"), marks);
+    assert_eq!(workspace.try_run("verify fork --dir pool").status, Some(1));
+}
+
 /// Starts a pool with the archive, in the place of the one before if there was one.
 fn start_next_pool(workspace: &Workspace) {
     if workspace.path("pool").exists() {

@@ -1,6 +1,7 @@
 //! What the HTTP API can ask of the leading server. All of it is methods of [`leader::Leader`].
 
 pub(crate) mod drops;
+mod family;
 pub(crate) mod fork;
 mod hosts;
 pub(crate) mod import;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use trimtab_checkpoint::{HostId, JobId};
 
+use crate::api::family;
 use crate::api::leader::Leader;
 use crate::api::sequencer::Subject;
 use crate::error::LeaderError;
@@ -16,7 +17,7 @@ impl Leader {
     pub async fn suspect_steps(&self, id: &JobId) -> Result<Vec<SuspectSteps>, LeaderError> {
         self.status(id)?;
         let quarantine = self.term.state().register.quarantine().clone();
-        let marks = self.term.state().jobs[id].record.submission.marks.clone();
+        let marks = family::marks_of(&self.term.state().jobs, id);
         let findings = quarantine.total_count() + marks.accused().len() as u32;
         let key =
             self.term.state().jobs[id].record.saved.as_ref().map(|it| (it.manifest.generation, findings));

@@ -85,7 +85,7 @@ impl Leader {
         let mut found = Verification { step, history, ..Verification::default() };
         found.suspect = {
             let state = self.term.state();
-            let marks = &state.jobs[id].record.submission.marks;
+            let marks = super::family::marks_of(&state.jobs, id);
             marks.suspects(saved.manifest(), |host| state.register.quarantine().count(host))
         };
         found.problems.extend(found.suspect.iter().map(SuspectSteps::to_string));

@@ -53,6 +53,9 @@ pub(crate) struct State {
     /// Oldest first.
     pub departures: VecDeque<Departure>,
     pub jobs: BTreeMap<JobId, JobEntry>,
+    /// By job, the hosts of successors that were dropped when they may have begun to train, each with the last step after which
+    /// it can have begun.
+    pub unstarted_trainers: BTreeMap<JobId, BTreeMap<HostId, u64>>,
     pub policy: Box<dyn Policy>,
     /// How often a host has connected.
     pub arrivals: u64,
@@ -88,6 +91,7 @@ impl State {
             is_handing_over: false,
             departures: VecDeque::new(),
             jobs: BTreeMap::new(),
+            unstarted_trainers: BTreeMap::new(),
             policy,
             arrivals: 0,
             reserved_until: None,

@@ -211,6 +211,7 @@ pub(crate) fn assignments(
         awaits_repair_for: Default::default(),
         follows_a_fault: false,
         copies_logs: is_tight,
+        earlier_members: BTreeMap::new(),
     };
     copysets.iter().enumerate().map(assign).collect()
 }

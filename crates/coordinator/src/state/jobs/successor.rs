@@ -306,12 +306,21 @@ impl State {
     }
 
     pub(super) fn drop_successor(&mut self, job: &JobId) {
-        let live = &mut self.job(job).live;
-        let Some(Successor { predecessor, sessions, begins_after, .. }) = live.successor.take() else {
+        let JobEntry { record, live } = self.job(job);
+        let Some(Successor { predecessor, hosts, sessions, is_due, begins_after, .. }) =
+            live.successor.take()
+        else {
             return;
         };
         if begins_after.is_some() {
             live.awaited_by_successor.clear();
+        }
+        if is_due {
+            let saved_step = record.saved_step();
+            let last_step = begins_after.unwrap_or(saved_step + u64::from(STEPS_TO_HAND_OVER));
+            let trainers = self.unstarted_trainers.entry(job.clone()).or_default();
+            trainers.retain(|_, last_step| *last_step >= saved_step);
+            trainers.extend(hosts.into_iter().map(|id| (id, last_step)));
         }
         // The predecessor's own losses count when it ends.
         let mut lost = self.lost_sessions(&sessions);

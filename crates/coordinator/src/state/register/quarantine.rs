@@ -116,7 +116,7 @@ impl Quarantine {
         }
     }
 
-    /// Records a finding on the word of `job`, unless that job has accused too many. Says whether it did.
+    /// Records a finding on the word of `job`, unless that job would quarantine too many. Says whether it did.
     pub fn try_add<'a>(
         &mut self,
         host: &HostId,
@@ -130,7 +130,7 @@ impl Quarantine {
             .filter(|id| *id != host)
             .filter_map(|id| self.in_force(id, sanction))
             .filter(|it| it.job == *job);
-        if accused.count() >= accused_max {
+        if sanction.is_quarantine() && accused.count() >= accused_max {
             return false;
         }
         let state = if sanction.is_quarantine() { "quarantined" } else { "on probation" };
@@ -166,6 +166,32 @@ mod tests {
             old.merge(&list);
             assert_eq!([list.holds(&host), old.holds(&host)], [change % 2 == 0; 2]);
         }
+    }
+
+    #[test]
+    fn one_job_quarantines_few_hosts_but_puts_any_number_on_probation() {
+        let pool = ["h0", "h1", "h2", "h3"].map(|name| name.parse::<HostId>().unwrap());
+        let counts = [Sanction::Quarantine, Sanction::Probation].map(|sanction| {
+            let mut list = Quarantine::default();
+            for host in &pool {
+                list.try_add(host, &"job".parse().unwrap(), sanction, "wrong".into(), pool.iter());
+            }
+            list.total_count()
+        });
+        assert_eq!(counts, [2, 4]);
+    }
+
+    #[test]
+    #[should_panic(expected = "see docs/known-issues.md")]
+    fn a_quarantined_spot_machine_trains_nothing_under_another_id() {
+        let mut state = crate::state::tests::pool();
+        let [old, new] = ["b", "d"].map(|name| name.parse::<HostId>().unwrap());
+        state.hosts.get_mut(&old).unwrap().session.as_mut().unwrap().info.is_spot = true;
+        assert!(state.try_sanction(&old, &"j".parse().unwrap(), Sanction::Quarantine, "wrong".into()));
+        let mut session = state.hosts.get_mut(&old).unwrap().session.take().unwrap();
+        (session.info.peer.id, session.number) = (new.clone(), 9);
+        state.handle(crate::state::Event::Joined(session.into(), None, None));
+        assert!(!state.trainers().contains(&new), "see docs/known-issues.md");
     }
 
     #[test]

@@ -21,6 +21,7 @@ use trimtab_checkpoint::saved::adoptable;
 
 use crate::error::Deposed;
 use crate::inventory::Inventory;
+use crate::newcomers::Newcomers;
 use crate::record::JobRecord;
 use crate::state::Event;
 use crate::state::register::Change;
@@ -36,6 +37,7 @@ pub(crate) async fn raise_generation(
     id: &JobId,
     record: &JobRecord,
     is_loadable: bool,
+    newcomers: Newcomers,
     inventory: &Inventory,
 ) -> Result<Option<u64>, Deposed> {
     let (number, oldest_unfenced) = {
@@ -52,7 +54,7 @@ pub(crate) async fn raise_generation(
     let raise = |now: Option<&JobRecord>| {
         let now = now.filter(|now| *now == record && now.wants_hosts())?;
         let idle_generations = (!is_loadable).then_some(oldest_unfenced..number);
-        Some(JobRecord { generation: number, idle_generations, ..now.clone() })
+        Some(JobRecord { generation: number, idle_generations, newcomers, ..now.clone() })
     };
     if !records::update(term, id, raise).await? {
         return Ok(None);
@@ -87,7 +89,7 @@ async fn fence_if_idle(term: &Arc<Term>, id: &JobId, inventory: &Inventory) -> R
         None => true,
     };
     if term.state().needs_a_fence(id, inventory) {
-        raise_generation(term, id, &record, is_loadable, inventory).await?;
+        raise_generation(term, id, &record, is_loadable, record.newcomers.clone(), inventory).await?;
     }
     Ok(())
 }

@@ -9,22 +9,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::{Manifest, history};
+use trimtab_checkpoint::{HostId, JobId};
 use trimtab_history::sealed;
 use trimtab_job::StepRecord;
 use trimtab_protocol::GenerationId;
 
 use crate::error::Deposed;
 use crate::inventory::Inventory;
-use crate::state::Event;
+use crate::newcomers::Newcomers;
+use crate::record::JobRecord;
 use crate::state::jobs::assign::{Restored, assignments};
 use crate::state::jobs::draft::Draft;
 use crate::state::jobs::generation::{Ending, Plan};
 use crate::state::register::Change;
-use crate::tasks::jobs::fence;
+use crate::state::{Event, State};
 use crate::tasks::jobs::restore::restore;
+use crate::tasks::jobs::{fence, records};
 use crate::tasks::register;
 use crate::tasks::repair::plan::repair_newest_step;
 use crate::tasks::term::Term;
@@ -66,7 +68,12 @@ impl Plan {
             // The files that raised it are about to be removed.
             register::publish(term).await?;
         }
-        let Some(number) = fence::raise_generation(term, job, record, true, inventory).await? else {
+        let newcomers_with = |members: &[HostId]| newcomers(&term.state(), job, &restored, members);
+        let grant = term.state().jobs[job].live.grant.clone();
+        let expected = newcomers_with(&grant);
+        let Some(number) =
+            fence::raise_generation(term, job, record, true, expected.clone(), inventory).await?
+        else {
             return Ok(Err(Ending::Dismissed));
         };
         // The unsaved files of fenced generations can never be committed, and may be what fills a disk.
@@ -101,13 +108,45 @@ impl Plan {
             Ok(plan) => plan,
             ending => return Ok(ending),
         };
+        // The grant has seldom changed since the fence, so this seldom takes a write.
+        let members = Vec::from_iter(plan.trainers.iter().map(|(info, _)| info.peer.id.clone()));
+        let newcomers = newcomers_with(&members);
+        let correct = |now: Option<&JobRecord>| {
+            let now = now.filter(|now| now.generation == number)?;
+            Some(JobRecord { newcomers: newcomers.clone(), ..now.clone() })
+        };
+        if newcomers != expected && !records::update(term, job, correct).await? {
+            return Ok(Err(Ending::Dismissed));
+        }
         let (term_id, data_roots) = (term.id, term.config.data_roots.clone());
         let planned = term.config.platform.compute(async move {
-            let assignments = assignments(&plan, &restored, &planned_copies, term_id, &data_roots);
+            let mut assignments = assignments(&plan, &restored, &planned_copies, term_id, &data_roots);
+            assignments[0].earlier_members = newcomers.contributions(restored.record.saved_step());
+            // Rank 0 adds its own members.
+            assignments[0]
+                .earlier_members
+                .retain(|id, _| !members.contains(id) || restored.record.newcomers.has(id));
             Self { assignments, repair_bytes: planned_copies.sent_bytes_max, ..plan }
         });
         Ok(planned.await.map_err(|crash| Ending::Unformed(format!("it could not be planned: {crash}"))))
     }
+}
+
+/// Those of the job's record, and whichever of `members` and of a dropped successor's hosts the saved manifest lacks.
+fn newcomers(
+    state: &State,
+    job: &JobId,
+    Restored { record, manifest, .. }: &Restored,
+    members: &[HostId],
+) -> Newcomers {
+    let (findings, saved_step) = (state.register.quarantine(), record.saved_step());
+    let own = manifest.as_ref().filter(|it| !record.submission.marks.is_foreign(it.step));
+    let unstarted = state.unstarted_trainers.get(job).into_iter().flatten();
+    let unstarted = unstarted.filter(|(_, last_step)| **last_step >= saved_step).map(|(id, _)| id);
+    let joined =
+        members.iter().chain(unstarted).filter(|id| own.is_none_or(|it| !it.contributors.contains_key(id)));
+    let has_left = |id: &HostId| findings.count(id) == 0 && state.session(id).is_none();
+    record.newcomers.with(saved_step, joined.map(|id| (id.clone(), findings.count(id))), has_left)
 }
 
 pub(crate) async fn plan_successor(term: &Arc<Term>, draft: Arc<Draft>) {
