@@ -263,19 +263,20 @@ fn a_dispute_marks_a_fork_that_was_made_before_it_although_its_parent_is_deleted
     workspace.ask("submit job.toml --id parent --hosts 2 --set steps=100000 --no-wait");
     wait_until("the host to take part", || workspace.run("steps parent --dir pool").iter().any(is_in));
     workspace.ask("pause parent");
-    workspace.ask("fork parent --id fork --no-wait");
-    workspace.ask("cancel fork");
+    let steps = workspace.saved_step("parent") + 1;
+    workspace.run(&format!("fork parent --id fork --set steps={steps} --dir pool"));
     assert_eq!(suspect("fork"), json!([]));
 
     // With only two hosts, nobody can say which one is wrong.
     MODE.store(1, Relaxed);
     workspace.ask("resume parent");
     wait_until("a mark", || suspect("parent") != json!([]));
-    MODE.store(0, Relaxed);
     let marks = suspect("parent");
+    // No finding of the pool is against the sound host, so only the dispute can mark a job for it.
+    assert!(marks.as_array().unwrap().iter().any(|mark| mark["host"] == "h0"), "{marks}");
     workspace.try_run("cancel parent --dir pool");
     workspace.ask("delete parent");
-    assert!(!faulty_host(&workspace)["reason"].to_string().contains("readmit"));
+    MODE.store(0, Relaxed);
     assert_eq!(suspect("fork"), marks);
     assert_eq!(workspace.try_run("verify fork --dir pool").status, Some(1));
 }
