@@ -2,8 +2,10 @@
 
 use std::sync::LazyLock;
 
-use trimtab_chaos::nemesis::{Disruption, Layout, Node, Order, Testbed};
+use trimtab_chaos::nemesis::{Ailment, Disruption, Layout, Node, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
+use trimtab_checkpoint::files::{File, FileId, Kind};
+use trimtab_checkpoint::saved::Manifest;
 use trimtab_coordinator::Leader;
 
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
@@ -119,6 +121,59 @@ fn a_rack_counts_under_a_new_leader_until_all_its_hosts_are_forgotten() {
         cluster.wait(30_000);
         assert_eq!(cluster.committed_step(), step);
         assert!(cluster.job("job").unwrap().reason.unwrap().contains("save.min_racks"));
+    });
+}
+
+/// The steps whose manifests and states these `hosts` have.
+fn steps_on(cluster: &Scripted<'_>, hosts: &[Node]) -> Vec<u64> {
+    let files = trimtab_chaos::nemesis::Files::from_iter(hosts.iter().flat_map(|&host| cluster.files(host)));
+    let whole = files.iter().filter_map(|(name, content)| {
+        let id = FileId::parse(name).filter(|it| it.kind == Kind::Manifest)?;
+        let manifest = Manifest::from_file(&File::checked(&id, content.clone())?).ok()?;
+        manifest.shard_files().all(|it| files.contains_key(&it.to_string())).then_some(id.step)
+    });
+    whole.collect()
+}
+
+/// Its manifest may have reached only the first of its two racks.
+#[test]
+fn no_step_is_adopted_in_one_rack_whenever_in_its_save_the_second_goes() {
+    for after_ms in (0..1000).step_by(40) {
+        without_hosts((4, 0), 3, &[1], |cluster| {
+            cluster.set_ailing(2, Ailment::SlowDisk { sync_ms: 100 }, true);
+            save_more(cluster);
+            cluster.wait(after_ms);
+            cluster.disrupt(&[2], Disruption::CutPower);
+            cluster.wait(20_000);
+            assert!(
+                steps_on(cluster, &[1, 2]).contains(&cluster.committed_step().unwrap()),
+                "after {after_ms} ms"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_rack_of_two_that_returns_keeps_its_last_step_until_it_has_a_newer_one() {
+    without_hosts((5, 0), 2, &[], |cluster| {
+        let (small, spanned_step) = ([1, 3], cluster.committed_step());
+        cluster.disrupt(&small, Disruption::Kill);
+        (0..3).for_each(|_| save_more(cluster));
+        assert!(cluster.order(Order::Pause, 60_000));
+        for host in small {
+            cluster.set_ailing(host, Ailment::NarrowLink { kbit_per_s: 50 }, true);
+            cluster.revive(host);
+        }
+        cluster.poll_until("it has only the saved step and the one before", 10, |it| {
+            let steps = steps_on(it, &small);
+            assert!(
+                steps.iter().max().copied() >= spanned_step,
+                "the other rack has the only whole step at {}",
+                it.now_s()
+            );
+            steps.contains(&it.committed_step().unwrap())
+                && steps.iter().all(|step| step + 1 >= it.committed_step().unwrap())
+        });
     });
 }
 

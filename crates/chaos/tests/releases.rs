@@ -93,6 +93,60 @@ fn partners_wait_for_a_host_that_restarts_even_if_its_notice_came_with_theirs() 
 }
 
 #[test]
+#[should_panic(expected = "left == right")]
+fn if_all_hosts_leave_with_some_state_the_first_goes_and_the_others_wait_for_it() {
+    let scenario = Scenario { hosts_wanted: 3, ..pool(3, 0) };
+    SIMULATOR.run_script(1, &scenario, &["save.keep_every=0"], |cluster| {
+        cluster.wait_until("it saves", |it| it.committed_step() >= Some(6));
+        pause(cluster);
+        let first =
+            (0..3).find(|&host| missing_on(cluster, [host]).iter().any(|it| it.kind.is_state())).unwrap();
+        let others = Vec::from_iter((0..3).filter(|&host| host != first));
+        cluster.hang_disk(first, 500);
+        take_back(cluster, &[first]);
+        cluster.wait(200);
+        take_back(cluster, &others);
+        await_exits(cluster, &[first]);
+        cluster.wait(2000);
+        cluster.revive(first);
+        await_exits(cluster, &others);
+        assert_eq!(missing_on(cluster, [first]), []);
+    });
+}
+
+#[test]
+fn a_receiver_that_is_slow_to_list_is_used_if_the_quick_one_is_full() {
+    on_a_job(&pool(4, 0), |cluster| {
+        pause(cluster);
+        cluster.take_free_room(2);
+        cluster.set_ailing(3, Ailment::SlowDisk { sync_ms: 1200 }, true);
+        take_back(cluster, &PAIR);
+        await_exits(cluster, &PAIR);
+        assert_eq!(missing_on(cluster, [3]), []);
+    });
+}
+
+#[test]
+fn a_leaver_stays_until_copies_that_are_both_damaged_are_pieced_together() {
+    on_a_job(&pool(3, 0), |cluster| {
+        pause(cluster);
+        let shard = saved_step(cluster).1.shards.into_iter().max_by_key(|it| it.chunks.len()).unwrap();
+        let name = shard.file.to_string();
+        cluster.recorder().excuse([name.clone()]);
+        for (host, chunk) in PAIR.into_iter().zip(&shard.chunks) {
+            let mut files = cluster.files(host);
+            let mut content = files[&name].to_vec();
+            content[chunk.range.start as usize] ^= 1;
+            files.insert(name.clone(), content.into());
+            cluster.replace_files(host, files);
+        }
+        take_back(cluster, &[0]);
+        await_exits(cluster, &[0]);
+        assert_eq!(missing_on(cluster, [1, 2]), []);
+    });
+}
+
+#[test]
 fn spot_hosts_do_not_stand_in_for_stable_ones_that_stand_still() {
     on_a_job(&pool(3, 2), |cluster| {
         pause(cluster);
@@ -132,7 +186,7 @@ fn a_host_that_waits_for_an_absent_one_exits_when_its_notice_ends() {
 }
 
 #[test]
-fn a_pool_whose_hosts_all_leave_with_saved_state_waits_for_nobody() {
+fn a_pool_whose_hosts_all_have_all_state_waits_for_nobody() {
     on_a_job(&pool(2, 0), |cluster| {
         let began_s = cluster.now_s();
         take_back(cluster, &PAIR);
@@ -173,6 +227,57 @@ fn a_host_whose_disk_cannot_sync_stays_until_its_files_are_elsewhere() {
         cluster.wait(1000);
         assert_eq!(missing_on(cluster, [2]), []);
     });
+}
+
+/// Such a disk gives no listing in time, and yet its syncs do not fail.
+const SLOW_DISK: Ailment = Ailment::SlowDisk { sync_ms: 10_000 };
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn partners_whose_syncs_are_slow_hand_over() {
+    on_a_job(&pool(3, 0), |cluster| {
+        pause(cluster);
+        assert!(PAIR.iter().all(|&host| cluster.set_ailing(host, SLOW_DISK, true)));
+        take_back(cluster, &PAIR);
+        await_exits(cluster, &PAIR);
+        assert_eq!(missing_on(cluster, [2]), []);
+    });
+}
+
+#[test]
+fn a_host_that_returns_empty_is_not_ready_while_its_partner_stands_still() {
+    on_a_job(&pool(5, 0), |cluster| {
+        pause(cluster);
+        cluster.disrupt(&[1], Disruption::Freeze);
+        cluster.disrupt(&[0], Disruption::Kill);
+        cluster.replace_files(0, Files::new());
+        cluster.readiness.insert(0, Default::default());
+        cluster.revive(0);
+        cluster.wait(10_000);
+        assert!(!cluster.readiness[&0].initialized());
+        cluster.revive(1);
+        cluster.poll_until("it is ready", 10, |it| it.readiness[&0].initialized());
+        assert_eq!(missing_on(cluster, [0, 2, 3, 4]), []);
+    });
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn partners_without_a_leader_share_their_links_and_hand_over() {
+    for (is_paused, after_ms) in [(true, 0), (false, 0), (true, 5000), (false, 5000)] {
+        on_a_job(&pool(4, 0), |cluster| {
+            if is_paused {
+                pause(cluster);
+            }
+            narrow_links(cluster, 18);
+            let server = cluster.leader();
+            take_back(cluster, &PAIR);
+            cluster.wait(after_ms);
+            cluster.disrupt(&[server], Disruption::Kill);
+            await_exits(cluster, &PAIR);
+            assert_eq!(missing_on(cluster, [2, 3]), [], "paused: {is_paused}, after {after_ms} ms");
+        });
+    }
 }
 
 #[test]
@@ -218,5 +323,56 @@ fn a_log_that_only_spot_hosts_could_take_gets_a_stable_copy_later() {
         assert!(due.contains(&"job".parse().unwrap()));
         cluster.ask(60_000, write).unwrap();
         assert!(holders(cluster).first() < Some(&3));
+    });
+}
+
+/// This and the next three are among the known issues.
+#[test]
+#[should_panic(expected = "the step is lost")]
+fn a_state_that_the_links_cannot_carry_within_a_notice_outlasts_its_holders() {
+    on_a_job(&pool(3, 0), |cluster| {
+        pause(cluster);
+        narrow_links(cluster, 60);
+        take_back(cluster, &PAIR);
+        await_exits(cluster, &PAIR);
+        assert!(missing_on(cluster, [2]).is_empty(), "the step is lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the step is lost")]
+fn a_step_outlasts_a_spot_host_and_its_stable_partner() {
+    SIMULATOR.run_script(1, &Scenario { hosts_wanted: 4, ..pool(3, 1) }, &[], |cluster| {
+        cluster.wait_until("it saves on all hosts", |it| it.committed_step() >= Some(20));
+        let outlasts = |partner| missing_on(cluster, (0..3).filter(|&host| host != partner)).is_empty();
+        assert!((0..3).all(outlasts), "the step is lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the step is lost")]
+fn a_job_of_one_copy_gets_a_second_on_a_spot_host() {
+    let mut scenario = Scenario { hosts_wanted: 1, ..pool(1, 1) };
+    scenario.layout.copies = 1;
+    SIMULATOR.run_script(1, &scenario, &[], |cluster| {
+        cluster.storage_only.insert(1);
+        cluster.disrupt(&[1], Disruption::Kill);
+        cluster.revive(1);
+        cluster.wait_until("it saves", |it| it.committed_step() >= Some(6));
+        pause(cluster);
+        assert!(missing_on(cluster, [1]).is_empty(), "the step is lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the step is lost")]
+fn a_step_that_was_saved_while_one_rack_of_two_was_away_outlasts_the_other() {
+    let mut scenario = pool(5, 0);
+    scenario.layout.racks = 2;
+    SIMULATOR.run_script(1, &scenario, &[], |cluster| {
+        cluster.wait_until("it saves", |it| it.committed_step() >= Some(6));
+        cluster.disrupt(&[1, 3], Disruption::Kill);
+        cluster.wait_until("it goes on", |it| it.committed_step() >= Some(20));
+        assert!(missing_on(cluster, [1, 3]).is_empty(), "the step is lost");
     });
 }

@@ -9,6 +9,7 @@
 //! | [`disks`] | Which kind of host a copy belongs on |
 //! | [`moves`] | Which copies move to emptier disks, and which are surplus |
 //! | [`queue`] | When each copy begins, whoever has asked for it |
+//! | [`priorities`] | In which order the files of hosts with a notice are sent |
 //! | [`rescues`] | Which last copies are so slow that they are sent again |
 //! | [`rereads`] | Which copies are not confirmed, so that a leaver sends its own |
 //! | [`pace`] | Whether such work will end in time |
@@ -16,6 +17,7 @@
 pub mod disks;
 pub mod moves;
 pub mod pace;
+pub mod priorities;
 pub mod queue;
 pub mod rereads;
 pub mod rescues;

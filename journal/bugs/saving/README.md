@@ -124,3 +124,13 @@
 | [CP5](cp5-a-put-scanned-the-disk.md) | With `--disk-mib`, storing a file looked at all the others, and a notice lost kept steps. |
 | [CP8](cp8-partial-files-filled-the-disk.md) | The partial files of interrupted saves filled the disk. |
 | [LM3, LM6, G33](lm3-g33-a-receiver-took-in-everything.md) | A stable host's memory grew with its senders, and one silent connection ended a save. |
+| [CP1, TA5, TA6](cp1-a-release-while-no-receiver-was-connected.md) | Hosts left with their last copies if no receiver was connected in that instant. |
+| [CP3](cp3-a-spot-host-trusted-an-unread-copy.md) | A spot host left with the only good copy. |
+| [CP4](cp4-whole-forms-that-a-step-needs.md) | Whole forms that stood in for a broken log were not counted. |
+| [CP6, G4](cp6-copies-on-time-were-sent-again.md) | Copies that were on time were sent again, and then none was. |
+| [CP7](cp7-history-before-the-state.md) | A hand-over sent old history before the state. |
+| [CP9](cp9-a-hand-over-waited-for-every-listing.md) | No copy began until every host had listed its files. |
+| [RC15](rc15-a-log-on-spot-hosts-alone.md) | A job's log stayed on spot hosts alone. |
+| [Taken links](what-took-a-leavers-link.md) | Other work took the leavers' links around a fault. |
+| [TE1, TE6, TC5](te1-te6-tc5-holes-in-the-new-release-rule.md) | Holes that remained after the fixes of CP1 and CP9. |
+| [G8, E1](g8-a-returning-rack-lost-its-last-step.md) | A step was adopted in one rack, and a returning rack lost its last step. |

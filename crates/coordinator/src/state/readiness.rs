@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Only a pass of the repairer that was begun after the question counts.
 //! - Each job need be whole in only one such pass, so later losses elsewhere keep no host waiting for good.
-//! - Nothing waits for a copy that has no source or no target.
+//! - Nothing waits for a copy that has no target, or no source but a host that has long been away.
 
 use std::collections::BTreeSet;
 

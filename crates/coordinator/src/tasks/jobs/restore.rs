@@ -445,6 +445,7 @@ async fn newest_step<'a>(
             continue;
         }
         let mut holders = BTreeSet::new();
+        let rule = inventory.rule(copies).in_racks(term.state().min_racks_to_import(&job.spec).min(copies));
         let is_ready = match adoption::decide(record, candidate, manifest.as_ref(), inventory, known_hosts) {
             Adoption::Skip => continue,
             Adoption::Wait => false,
@@ -455,11 +456,10 @@ async fn newest_step<'a>(
             },
             // The saved step needs the links first.
             Adoption::OnceReplicated(_) if term.state().jobs[id].live.is_endangered => false,
-            // Its generation has placed the step in enough racks, and a client may have seen it.
-            Adoption::OnceReplicated(files) => ensure(term, inventory, id, &files, inventory.rule(copies))
-                .await
-                .map(|hosts| holders = hosts)
-                .is_ok(),
+            // Its generation may have ended before all of it was in enough racks.
+            Adoption::OnceReplicated(files) => {
+                ensure(term, inventory, id, &files, rule).await.map(|hosts| holders = hosts).is_ok()
+            }
         };
         return match manifest {
             Some(manifest) if is_ready => Newest::Ready(candidate, manifest.into(), holders),

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{FileId, Peer};
 use trimtab_replication::pace::Pace;
+use trimtab_replication::priorities::{AtRisk, Newest, prioritize};
 use trimtab_replication::queue::{Origin, Urgency};
 use trimtab_replication::rereads::{HeldFile, Rereads};
 use trimtab_replication::rule::{Releases, Risk};
@@ -29,7 +30,7 @@ use crate::inventory::{FailedRoutes, HostInventory, Inventory, TIMEOUT};
 use crate::state::receivers::Receivers;
 use crate::state::{Event, Leaver};
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::repair::last_copies::{AtRisk, Held, Newest, at_risk, awaiting_a_return, prioritize};
+use crate::tasks::repair::last_copies::{Held, at_risk, awaiting_a_return, awaiting_salvage};
 use crate::tasks::repair::plan::{Arrivals, hand_overs, reports_arrivals};
 use crate::tasks::repair::stragglers;
 use crate::tasks::term::Term;
@@ -157,12 +158,20 @@ impl HandOver {
         if is_hurried {
             return leavers.filter(|id| inventory.host(id).is_some()).cloned().collect();
         }
-        let may_have_their_files = |id: &&HostId| {
+        let has_failed = |due: &AtRisk| term.copier.queue().rescues().has_failed(&due.file);
+        if self.due.iter().any(has_failed) {
+            return term.state().hosts.keys().cloned().collect();
+        }
+        let may_help = |id: &&HostId| {
+            let may_take_some =
+                !self.due.is_empty() && term.state().hosts.get(*id).is_some_and(|it| !it.is_spot());
             let listing = inventory.last_listings.lock().get(*id).cloned();
-            term.state().has_duty(id) || listing.is_none_or(|it| self.due.iter().any(|due| it.has(&due.file)))
+            may_take_some
+                || term.state().has_duty(id)
+                || listing.is_none_or(|it| self.due.iter().any(|due| it.has(&due.file)))
         };
         let answered = inventory.hosts.iter().map(|it| &it.peer.id);
-        let others = answered.chain(inventory.unanswered.iter().filter(may_have_their_files));
+        let others = answered.chain(inventory.unanswered.iter().filter(may_help));
         others.filter(|id| !self.overdue.contains(*id)).chain(leavers).cloned().collect()
     }
 
@@ -218,7 +227,8 @@ impl HandOver {
             known.extend(read.into_iter().flatten());
             let suffices = |(name, newest): &(&FileId, &Arc<Newest>)| {
                 let known_step = term.state().jobs.get(&name.job).map(|job| job.known_step());
-                known_step.is_some_and(|step| newest.suffices(step, &inventory))
+                known_step
+                    .is_some_and(|step| newest.suffices(step, |it| inventory.holders(it).have_its_content()))
             };
             let sufficient = known.iter().filter(suffices).map(|(name, _)| &name.job).collect();
             prioritize(
@@ -294,6 +304,10 @@ impl HandOver {
             }
         }
         releases.hold_until_their_deadlines(held.hosts);
+        for host in awaiting_salvage(&term.state(), &inventory) {
+            releases.hold_until_their_deadlines([host]);
+            term.repair.notify_one();
+        }
         let ids = self.leavers.iter().map(|it| it.id.clone());
         let unlisted = ids.clone().filter(|id| inventory.host(id).is_none());
         if has_receivers {

@@ -29,8 +29,8 @@ pub(super) struct JobFiles {
     pub submission: File,
     /// Whole forms stand in for the logs that have a gap.
     manifests: Manifests,
-    /// The manifests of those steps as they were saved.
-    with_gaps: Vec<Arc<Manifest>>,
+    /// What stays although no step needs it: the rest of those logs, and the last step that spanned two racks.
+    spared: Vec<FileId>,
     copies: usize,
     /// The newest step and the kept ones, as far as they have a gradient log.
     pub logged_steps: Vec<LoggedStep>,
@@ -52,7 +52,13 @@ pub(super) struct JobRepair<'a> {
 }
 
 impl JobFiles {
-    pub fn new(id: JobId, snapshot: Snapshot, mut manifests: Manifests, inventory: &Inventory) -> Self {
+    pub fn new(
+        id: JobId,
+        snapshot: Snapshot,
+        mut manifests: Manifests,
+        mut spared: Vec<FileId>,
+        inventory: &Inventory,
+    ) -> Self {
         let kept = manifests.first().and_then(|(_, newest)| newest.as_ref()).map_or(&[][..], |it| &it.kept);
         let logged = |(id, manifest): &(FileId, Option<Arc<Manifest>>)| {
             let is_kept = kept.binary_search(id).is_ok();
@@ -64,7 +70,9 @@ impl JobFiles {
         let bridge = |(id, manifest): &mut (FileId, Option<Arc<Manifest>>)| {
             manifest.replace(bridge_gaps(id, manifest.as_ref()?, inventory)?.into())
         };
-        let with_gaps = manifests.iter_mut().filter_map(bridge).collect();
+        for with_gaps in manifests.iter_mut().filter_map(bridge) {
+            spared.extend(with_gaps.shard_files().cloned());
+        }
         let submission = snapshot.record.submission.to_file(&id);
         let record = &snapshot.record;
         let mut copies = record.submission.job.spec.save.copies;
@@ -75,7 +83,7 @@ impl JobFiles {
         } else if record.saved.is_none() {
             copies = copies.min(inventory.hosts.iter().filter(|host| !host.draining).count().max(2));
         }
-        Self { submission, id, snapshot, manifests, with_gaps, copies, logged_steps }
+        Self { submission, id, snapshot, manifests, spared, copies, logged_steps }
     }
 
     pub fn whole_forms(&self) -> impl Iterator<Item = &FileId> {
@@ -95,7 +103,7 @@ impl<'a> JobRepair<'a> {
     pub fn new(files: &'a JobFiles, inventory: &Inventory) -> Self {
         let JobFiles { snapshot, submission, manifests, .. } = files;
         let mut needs = Needs::new(&snapshot.record, submission.id(), manifests);
-        needs.keep(files.whole_forms().chain(files.with_gaps.iter().flat_map(|it| it.shard_files())));
+        needs.keep(files.whole_forms().chain(&files.spared));
         let holders =
             Vec::from_iter(needs.wanted.iter().map(|wanted| inventory.lasting_holders(wanted.file)));
         Self { files, needs, holders }

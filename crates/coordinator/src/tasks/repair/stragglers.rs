@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - A host that is left out only causes copies that were not needed. It never lets a leaver go.
-//! - The first inventory of a notice waits for no straggler. Later ones wait for the leavers, and once for each host that may have
-//!   their files.
+//! - The first inventory of a notice waits for no straggler. Later ones wait for the leavers, once for each host that may have or
+//!   take their files, and for all while copies fail.
 
 use std::collections::BTreeSet;
 use std::future::pending;
@@ -22,7 +22,7 @@ const LEAVERS_GRACE_DIVISOR: u32 = 8;
 const GRACE_MIN: Duration = Duration::from_millis(100);
 const GRACE_MAX: Duration = Duration::from_secs(1);
 
-/// Lists the `hosts`. Once all of the `awaited`, one of the `leavers` and one receiver have answered, the others get only a little of
+/// Lists the `hosts`. Once all of the `awaited`, one of the `leavers` and receivers with room for it have answered, the others get only a little of
 /// the time that is `left`.
 pub(super) async fn list(
     mut hosts: Inventory,
@@ -41,17 +41,28 @@ pub(super) async fn list(
     let cut_short = async {
         let (began_at, Some(left)) = (Instant::now(), left) else { return pending().await };
         let leavers_due_at = began_at + GRACE_MAX.max(left / LEAVERS_GRACE_DIVISOR);
-        let (mut has_leaver, mut has_receiver) = (false, false);
-        while !(has_leaver && has_receiver && awaited.is_empty() && silent_leavers.is_empty()) {
-            let is_enough = has_leaver && has_receiver && awaited.is_empty();
-            let (id, has_answered) = tokio::select! {
+        let (mut due_bytes, mut room_bytes) = (None, None::<u64>);
+        loop {
+            let is_enough = due_bytes.is_some() && due_bytes <= room_bytes && awaited.is_empty();
+            if is_enough && silent_leavers.is_empty() {
+                break;
+            }
+            let (id, bytes) = tokio::select! {
                 biased;
                 Some(end) = ends.recv() => end,
                 () = sleep_until(leavers_due_at), if is_enough => break,
+                else => break,
             };
+            match bytes {
+                Some((_, stored_bytes)) if leavers.contains(&id) => {
+                    due_bytes = due_bytes.max(Some(stored_bytes))
+                }
+                Some((free_bytes, _)) if receivers.contains(&id) => {
+                    room_bytes = Some(room_bytes.unwrap_or(0).saturating_add(free_bytes));
+                }
+                _ => {}
+            }
             silent_leavers.remove(&id);
-            has_leaver |= has_answered && leavers.contains(&id);
-            has_receiver |= has_answered && receivers.contains(&id);
             awaited.remove(&id);
         }
         sleep_until(
