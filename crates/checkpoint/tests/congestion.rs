@@ -15,7 +15,7 @@ use trimtab_checkpoint::files::{
 };
 use trimtab_net::{Endpoint, InMemory, Platform, Secret};
 
-/// Four such files fill a service's least room.
+/// Five such files fill a service's least room, and their job's corner.
 const FILE_BYTES: usize = 32 << 20;
 const CALLERS: usize = 7;
 /// A caller that waits behind this is silent for longer than its patience.
@@ -119,11 +119,29 @@ async fn a_service_holds_only_a_few_files_however_many_callers_it_has() {
     let Service { client, peer, disk, file } = &service(0..0).await;
     let (holders, job) = (std::slice::from_ref(peer), Bytes::new());
     try_join_all((0..CALLERS).map(|_| client.put(peer, file))).await.unwrap();
-    assert_eq!(disk.busy_max.swap(0, Relaxed), 4, "puts");
+    assert_eq!(disk.busy_max.swap(0, Relaxed), 5, "puts");
     try_join_all((0..CALLERS).map(|_| client.fetch(file.id(), holders))).await.unwrap();
-    assert_eq!(disk.busy_max.swap(0, Relaxed), 4, "reads");
+    assert_eq!(disk.busy_max.swap(0, Relaxed), 5, "reads");
     try_join_all((0..CALLERS).map(|_| client.replay(peer, &job, Vec::new(), Some(file.id())))).await.unwrap();
-    assert_eq!(disk.busy_max.swap(0, Relaxed), 4, "replays");
+    assert_eq!(disk.busy_max.swap(0, Relaxed), 5, "replays");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_whose_files_fill_the_rooms_holds_up_no_other_jobs() {
+    let Service { client, peer, file, .. } = &service(0..0).await;
+    let holders = std::slice::from_ref(peer);
+    let other = File::new("other".parse().unwrap(), 1, 1, Kind::Shard, vec![8; FILE_BYTES / 2].into());
+    client.put(peer, file).await.unwrap();
+    let puts = join_all((0..CALLERS).map(|_| client.put(peer, file)));
+    let reads = join_all((0..CALLERS).map(|_| client.fetch(file.id(), holders)));
+    let of_other = async {
+        sleep(DISK_TAKES / 3).await;
+        let began = Instant::now();
+        client.put(peer, &other).await.unwrap();
+        client.fetch(other.id(), holders).await.unwrap();
+        began.elapsed()
+    };
+    assert_eq!(tokio::join!(puts, reads, of_other).2.as_secs(), 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -567,10 +567,10 @@ async fn in_turn(
     progress: &Progress<'_>,
 ) -> Result<(Reply, Bytes), String> {
     let gives_turns = link.sender.protocol() >= TURNS_PROTOCOL;
-    if let Some((used_for, bytes)) =
-        request.turn().filter(|&(_, bytes)| gives_turns && bytes >= TURN_BYTES_MIN)
+    if let Some((used_for, job, bytes)) =
+        request.turn().filter(|&(.., bytes)| gives_turns && bytes >= TURN_BYTES_MIN)
     {
-        let question = (host.clone(), None, Request::Turn(used_for, bytes));
+        let question = (host.clone(), None, Request::Turn(used_for, job.clone(), bytes));
         loop {
             match round_trip(link, &question, Bytes::new(), pause, progress).await? {
                 (Reply::Queued, _) => {}

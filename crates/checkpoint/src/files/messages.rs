@@ -55,20 +55,24 @@ pub(super) enum Request {
     /// Name the copies that are under way. Protocol 15 added this.
     Arrivals,
     /// Set aside so many bytes of memory for the next request of this connection. Ask again after [`Reply::Queued`].
-    Turn(Use, u64),
+    Turn(Use, JobId, u64),
     /// Send the payload back.
     Echo,
 }
 
 impl Request {
     /// The turn that its caller must ask for first. A last copy needs none, since the leader paces those.
-    pub fn turn(&self) -> Option<(Use, u64)> {
+    pub fn turn(&self) -> Option<(Use, &JobId, u64)> {
         let length = |range: &Range<u64>| range.end.saturating_sub(range.start);
         match self {
-            Self::Put(id) => Some((Use::Put, id.bytes)),
-            Self::Read(_, range, Reader::Load | Reader::LateLoad) => Some((Use::Load, length(range))),
-            Self::Read(_, range, Reader::Other) => Some((Use::Read, length(range))),
-            Self::ReadReplayed(source) => Some((Use::Replay, length(&source.snapshot.range))),
+            Self::Put(id) => Some((Use::Put, &id.job, id.bytes)),
+            Self::Read(id, range, Reader::Load | Reader::LateLoad) => {
+                Some((Use::Load, &id.job, length(range)))
+            }
+            Self::Read(id, range, Reader::Other) => Some((Use::Read, &id.job, length(range))),
+            Self::ReadReplayed(source) => {
+                Some((Use::Replay, &source.snapshot.file.job, length(&source.snapshot.range)))
+            }
             _ => None,
         }
     }

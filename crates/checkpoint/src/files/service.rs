@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use tokio::time::timeout;
 use trimtab_net::Connection;
 
@@ -36,8 +37,8 @@ pub async fn serve(
         let asks_for_a_turn = matches!(request, Request::Turn(..)) && host == *blob_store.host();
         receiver.set_timeout(Some(if asks_for_a_turn { TURN_SILENCE_MAX } else { IDLE }));
         sender.set_timeout(Some(if place.is_some() { TURN_SILENCE_MAX } else { SEND_TIMEOUT }));
-        if let (Request::Turn(used_for, bytes), true) = (&request, asks_for_a_turn) {
-            let place = place.get_or_insert_with(|| client.rooms.place(*used_for, *bytes));
+        if let (Request::Turn(used_for, job, bytes), true) = (&request, asks_for_a_turn) {
+            let place = place.get_or_insert_with(|| client.rooms.place(*used_for, job, *bytes));
             let reply = timeout(WORKING_NOTICE, place).await.map_or(Reply::Queued, |()| Reply::Done);
             match sender.send(&reply, Bytes::new()).await {
                 Ok(()) => continue,
@@ -149,7 +150,9 @@ async fn answer(
         Request::Check(id) => blob_store.check(&id).await?,
         Request::Remove(ids, fencing_token) => blob_store.remove_all(&ids, fencing_token).await?,
         Request::Replay(sources, name) => {
-            let _turn = client.rooms.turn(Use::Replay, name.as_ref().map_or(0, |it| it.bytes)).await;
+            let _turn =
+                OptionFuture::from(name.as_ref().map(|it| client.rooms.turn(Use::Replay, &it.job, it.bytes)))
+                    .await;
             let content = replay.replay(payload, sources).await?;
             if let Some(name) = name {
                 blob_store
@@ -164,7 +167,7 @@ async fn answer(
             return Ok((Reply::Done, replay.replay(payload, vec![source]).await?));
         }
         Request::Copy(id, holders, is_last_copy) => {
-            let _turn = client.rooms.turn(Use::Copy, if is_last_copy { 0 } else { id.bytes }).await;
+            let _turn = client.rooms.turn(Use::Copy, &id.job, if is_last_copy { 0 } else { id.bytes }).await;
             let arrival = client.arrivals.join((id, holders), is_last_copy, client);
             blob_store.put(arrival.file().await.ok_or(BlobStoreError::Absent)?, limit).await?;
         }
