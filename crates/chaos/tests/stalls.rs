@@ -106,6 +106,19 @@ fn links_that_die_in_mid_job_stall_it_once() {
     });
 }
 
+#[test]
+fn nobody_is_left_out_for_a_link_that_was_silent_for_a_while_and_passes_its_probes() {
+    on_a_running_job(HOSTS, &[], |cluster| {
+        let (link, from_s) = (between(&[5], &[6]), cluster.now_s());
+        cluster.cut(&link);
+        cluster.wait(7500);
+        cluster.mend(&link);
+        cluster.wait(30_000);
+        assert_eq!(cluster.job("job").unwrap().recoveries.len(), 1);
+        assert!(cluster.recorder().saved_after(from_s).iter().all(|step| hosts_of(step).len() == HOSTS));
+    });
+}
+
 /// Hosts that have had no link lately give each other longer to connect, and the longer the larger the job.
 #[test]
 fn a_link_that_died_while_idle_costs_no_more_than_one_in_use() {

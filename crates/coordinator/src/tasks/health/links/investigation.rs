@@ -36,6 +36,8 @@ const POLL: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub(crate) struct Investigation {
     was_inconclusive: bool,
+    /// Whether links have been reported that then passed their probes.
+    has_excused: bool,
     /// Those of the generation that has just ended.
     pub early_probes: Option<EarlyProbes>,
 }
@@ -116,6 +118,9 @@ impl Investigation {
 
         let indices = |(reporter, peer): &(HostId, HostId)| round.index(reporter).zip(round.index(peer));
         let reported: Vec<(usize, usize)> = reported.iter().filter_map(indices).collect();
+        // Congestion can silence a sound link. But probes miss some faults too, so a second such report counts.
+        let is_excused =
+            dead.is_empty() && !reported.is_empty() && !std::mem::replace(&mut self.has_excused, true);
         dead.extend(reported.iter().copied());
         self.was_inconclusive =
             timeout == Timeout::Short && is_implausible(&culprits(term, job, &round, &dead), &round);
@@ -128,6 +133,9 @@ impl Investigation {
         let ends = (0..round.host_count()).filter(|&host| dead.peers(host).next().is_some());
         let ends = Vec::from_iter(ends.map(|host| round.id(host)).filter(|id| is_not_slow(term, id)));
         term.handle(Event::Links(Finding::CutOff(job, &ends)));
+        if is_excused {
+            return;
+        }
         let dead = links_among(&round, &dead, |id| !ends.contains(&id) || is_not_slow(term, id));
         let cover = culprits(term, job, &round, &dead);
         term.handle(Event::Links(Finding::Failed(&reported, &round, &cover)));
