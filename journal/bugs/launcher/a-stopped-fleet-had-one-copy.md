@@ -21,4 +21,4 @@
 A model tried the fix on a real Slurm with narrow links.
 
 - **TD4.** Just after a preemption there were no leavers, so `cluster down` returned at once while repair was still making the copies of the hosts that had gone. The leader now also waits until no job's file is short. The test has that scene.
-- **TD5.** Progress was a new maximum of the stable hosts' bytes, so deleting a job hid it, and the leader gave up after 45 s. Any growth since the last look now counts. Only the tester's case shows this, since it needs links on which the copies take minutes.
+- **TD5.** Progress was a new maximum of the stable hosts' bytes, so deleting a job hid it, and the leader gave up after 45 s. Counting any growth since the last look was not enough, since eight files that share a narrow link arrive together after a minute. So the leader also asks the stable hosts whether a file is on its way. Only the tester's case shows this, since it needs links on which the copies take minutes.

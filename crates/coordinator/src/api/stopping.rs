@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use trimtab_protocol::vitals::FromHost;
 
@@ -10,8 +11,10 @@ use crate::state::{Copies, Event, JobEntry, State};
 
 /// The notice that spot hosts get from a leader that is stopping.
 const NOTICE: Duration = Duration::from_secs(600);
-/// The wait ends once the stable hosts have not grown for so long, as when they are full or away.
+/// The wait ends once the stable hosts have received nothing for so long, as when they are full or away.
 const STANDSTILL_MAX: Duration = Duration::from_secs(45);
+/// A file counts toward a disk only once it is whole, which takes minutes on a narrow link.
+const ASKS_AFTER: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
 
 impl Leader {
@@ -36,7 +39,9 @@ impl Leader {
                     return true;
                 }
                 let bytes = stable_bytes(&self.term.state());
-                if bytes > std::mem::replace(&mut last_bytes, bytes) {
+                if bytes > std::mem::replace(&mut last_bytes, bytes)
+                    || grown_at.elapsed() > ASKS_AFTER && self.has_arrivals().await
+                {
                     grown_at = Instant::now();
                 }
                 sleep(POLL).await;
@@ -46,6 +51,17 @@ impl Leader {
         if timeout(NOTICE, self.term.over.run_until_cancelled(evacuate)).await != Ok(Some(true)) {
             tracing::warn!("stopping, although the stable hosts have not taken all copies of the spot hosts");
         }
+    }
+
+    /// Whether a file is on its way to a stable host.
+    async fn has_arrivals(&self) -> bool {
+        let stable = {
+            let state = self.term.state();
+            let infos = state.hosts.keys().filter_map(|id| Some(&state.session(id)?.info));
+            Vec::from_iter(infos.filter(|info| !info.is_spot).map(|info| info.peer.clone()))
+        };
+        let answers = stable.iter().map(|host| timeout(ASKS_AFTER, self.term.files.arriving_at(host)));
+        join_all(answers).await.into_iter().flatten().flatten().any(|routes| !routes.is_empty())
     }
 }
 
