@@ -52,7 +52,7 @@ use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind}
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::awake::timeout;
 use trimtab_net::collectives::MeshListener;
-use trimtab_net::{Acceptor, ConnectionError, Endpoint, Purpose, Receiver, Sender};
+use trimtab_net::{Acceptor, ConnectionError, Endpoint, PROTOCOL_VERSION, Purpose, Receiver, Sender};
 
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::roster::{Orders, Rosters};
@@ -146,19 +146,19 @@ pub async fn serve_until_notice(
                     is_empty,
                 }
             };
-            let (endpoint, hello, last_leader) = (&endpoint, &hello, deposed.take());
+            let (endpoint, hello, blob_store, last_leader) = (&endpoint, &hello, &blob_store, deposed.take());
             let calls = servers.iter().enumerate().map(|(index, server)| {
                 Box::pin(async move {
                     if last_leader == Some(index) {
                         sleep(REDIAL_DEPOSED_AFTER).await;
                     }
-                    connect_until_accepted(endpoint, server, hello).await
+                    connect_until_accepted(endpoint, server, hello, blob_store).await
                 })
             });
             let ((mut sender, receiver), leader, _) = tokio::select! {
                 biased;
                 accepted = select_all(calls) => accepted,
-                () = work_without_leader(&mut supervisor, last_work, &blob_store, exits_at.clone()) => return,
+                () = work_without_leader(&mut supervisor, last_work, blob_store, exits_at.clone()) => return,
             };
             match is_ready.filter(|it| !it.initialized()) {
                 // Waiting for a leader that cannot answer would hold up the upgrade that replaces it.
@@ -172,8 +172,9 @@ pub async fn serve_until_notice(
                 Hello { leaderless_for: None, running: None, ..hello() },
             );
             let standbys = servers.iter().enumerate().filter(|(index, _)| *index != leader);
-            let calls = standbys
-                .map(|(_, server)| Box::pin(call_standby(endpoint, server, &hello, roll_call.subscribe())));
+            let calls = standbys.map(|(_, server)| {
+                Box::pin(call_standby(endpoint, server, &hello, blob_store, roll_call.subscribe()))
+            });
             let free_bytes = || starter.free_memory_bytes();
             tokio::select! {
                 biased;
@@ -257,10 +258,11 @@ async fn connect_until_accepted(
     endpoint: &Endpoint,
     server: &str,
     hello: impl Fn() -> Hello,
+    blob_store: &BlobStore,
 ) -> (Sender, Receiver) {
     let (heartbeat_timeout, mut pause) = (hello().info.heartbeat_timeout, REDIAL_FIRST);
     loop {
-        match timeout(heartbeat_timeout, call(endpoint, server, &hello)).await {
+        match timeout(heartbeat_timeout, call(endpoint, server, &hello, blob_store)).await {
             Ok(Ok(Ok(connection))) => return connection,
             Ok(Ok(Err(why))) => {
                 tracing::error!("{server} refuses this host: {why}");
@@ -283,12 +285,14 @@ async fn call_standby(
     endpoint: &Endpoint,
     server: &str,
     hello: &Hello,
+    blob_store: &BlobStore,
     mut roll_call: watch::Receiver<Instant>,
 ) {
     while roll_call.changed().await.is_ok() {
         while Instant::now() < *roll_call.borrow_and_update() {
             let answer =
-                timeout(hello.info.heartbeat_timeout, call(endpoint, server, || hello.clone())).await;
+                timeout(hello.info.heartbeat_timeout, call(endpoint, server, || hello.clone(), blob_store))
+                    .await;
             if matches!(answer, Ok(Ok(Ok(_)))) {
                 return;
             }
@@ -302,14 +306,44 @@ async fn call(
     endpoint: &Endpoint,
     server: &str,
     hello: impl Fn() -> Hello,
+    blob_store: &BlobStore,
 ) -> Result<Result<(Sender, Receiver), String>, ConnectionError> {
     let (mut sender, mut receiver) = endpoint.dial(server, Purpose::Control).await?.split();
+    if sender.protocol() < PROTOCOL_VERSION && !may_follow(sender.protocol(), blob_store).await {
+        return Ok(Err(
+            "a later release has led this host's pool, and that server would drop its orders; upgrade it"
+                .into(),
+        ));
+    }
     let hello = hello();
     sender.set_timeout(Some(hello.info.heartbeat_timeout));
     receiver.set_timeout(Some(hello.info.heartbeat_timeout));
     sender.send(&hello, Bytes::new()).await?;
     let (greeting, _) = receiver.receive::<Greeting>(MESSAGE_BYTES_MAX).await?;
     Ok(greeting.map(|()| (sender, receiver)))
+}
+
+/// Whether the revisions on this disk allow a leader of that `protocol`. A server whose store is empty cannot know that itself.
+async fn may_follow(protocol: u32, blob_store: &BlobStore) -> bool {
+    #[derive(serde::Deserialize)]
+    struct Revision {
+        oldest_leader: u32,
+    }
+    let revisions = blob_store.survey(|entries| {
+        Vec::from_iter(
+            entries
+                .iter()
+                .filter_map(|entry| FileId::parse(&entry.name))
+                .filter(|it| it.kind == Kind::Register),
+        )
+    });
+    for file in revisions.await.unwrap_or_default() {
+        let content = blob_store.read(&file, 0..file.bytes).await.unwrap_or_default();
+        if serde_json::from_slice(&content).is_ok_and(|it: Revision| protocol < it.oldest_leader) {
+            return false;
+        }
+    }
+    true
 }
 
 /// Looks after the job's process while there is no leader. Returns if the host has a notice, and is to wait no longer.
@@ -394,5 +428,27 @@ async fn follow_orders(
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trimtab_checkpoint::files::{File, LocalDisk};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_host_follows_an_earlier_release_only_until_a_later_one_has_led() {
+        let folder = std::env::temp_dir().join(format!("trimtab-revisions-{}", std::process::id()));
+        std::fs::create_dir_all(&folder).unwrap();
+        let blob_store = BlobStore::new("h0".parse().unwrap(), Arc::new(LocalDisk::new(folder.clone())));
+        for (number, content, followed) in
+            [(1, "{}", [true; 2]), (2, r#"{"oldest_leader":16}"#, [false, true])]
+        {
+            let revision = File::new("_pool".parse().unwrap(), number, 0, Kind::Register, content.into());
+            blob_store.put(&revision, None).await.unwrap();
+            assert_eq!([may_follow(15, &blob_store).await, may_follow(16, &blob_store).await], followed);
+        }
+        std::fs::remove_dir_all(folder).unwrap();
     }
 }

@@ -10,6 +10,7 @@ mod random;
 mod random_orders;
 mod revocations;
 mod steps;
+mod unheard;
 mod witnesses;
 
 use std::sync::LazyLock;

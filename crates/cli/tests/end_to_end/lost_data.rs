@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use crate::support::{Background, Workspace, wait_until};
 
 /// The body of the answer to one request. A command would try again for a minute.
-fn answer(workspace: &Workspace, path: &str) -> String {
+pub fn answer(workspace: &Workspace, path: &str) -> String {
     let pool = workspace.listing("pool");
     let request = format!("-s -m 20 --noproxy * --oauth2-bearer {} {}/v1/{path}", pool.token, pool.url);
     String::from_utf8_lossy(&workspace.command("curl", &request).output().unwrap().stdout).into()

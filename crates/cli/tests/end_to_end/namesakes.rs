@@ -11,8 +11,10 @@ use crate::support::{Process, Workspace, reserved_port, signal, wait_until};
 /// A process like `host`, with an empty folder and another port.
 fn namesake_of(host: &Process, workspace: &Workspace) -> Process {
     let mut namesake = host.clone();
-    (namesake.id, namesake.address) = ("namesake".into(), format!("127.0.0.1:{}", reserved_port()));
-    let [folder, live] = ["namesake", "live"].map(|name| workspace.path(name).display().to_string());
+    (namesake.id, namesake.address) =
+        (format!("namesake-{}", host.id), format!("127.0.0.1:{}", reserved_port()));
+    let [folder, live] =
+        ["namesake", "live"].map(|name| workspace.path(&format!("{name}-{}", host.id)).display().to_string());
     fs::create_dir(&live).unwrap();
     for (flag, value) in [("--dir", &folder), ("--register", &live), ("--listen", &namesake.address)] {
         let index = host.argv.iter().position(|word| word == flag).unwrap();
@@ -106,4 +108,34 @@ fn no_data_is_called_lost_while_a_namesake_with_files_waits_for_its_turn() {
     });
     drop(returned);
     wait_until("the loss to be told again", || says("data was lost"));
+}
+
+#[test]
+fn hosts_that_are_paused_while_the_store_is_lost_lose_neither_their_files_nor_their_places_to_namesakes() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 5 --no-restart");
+    let digest =
+        workspace.run("submit job.toml --dir pool --id dear --hosts 2").pop().unwrap()["digest"].take();
+    let (server, mut holders) = (workspace.process("pool", "s0"), workspace.listing("pool").processes);
+    server.kill();
+    fs::remove_dir_all(&server.dir).unwrap();
+    let has_a_manifest = |host: &Process| {
+        fs::read_dir(&host.dir)
+            .unwrap()
+            .flatten()
+            .any(|file| file.path().extension().is_some_and(|it| it == "manifest"))
+    };
+    holders.retain(|host| host.role == "host" && has_a_manifest(host));
+    holders.iter().for_each(|host| signal(host.pid, Signal::STOP));
+    let namesakes = Vec::from_iter(holders.iter().map(|host| namesake_of(host, &workspace)));
+    let _running = Vec::from_iter(namesakes.iter().chain([&server]).map(|it| it.start_by_hand(&workspace)));
+
+    let status = || {
+        let status = crate::lost_data::answer(&workspace, "jobs/id:dear");
+        assert!(!status.contains("data was lost"), "{status}");
+        status
+    };
+    wait_until("the server to wait for the former processes", || status().contains("former process"));
+    holders.iter().for_each(|host| signal(host.pid, Signal::CONT));
+    wait_until("the job to be back", || status().contains(digest.as_str().unwrap()));
 }

@@ -10,10 +10,7 @@ use crate::error::LeaderError;
 use crate::policy::{Limits, LimitsChange};
 use crate::state::Event;
 use crate::state::register::Change;
-use crate::state::register::sharing::ENTRIES_MAX;
-
-/// The servers of earlier protocols would drop these orders from the register.
-const FIRST_PROTOCOL: u32 = 16;
+use crate::state::register::sharing::{ENTRIES_MAX, FIRST_PROTOCOL};
 
 /// What a user may have of the pool, and what they have now.
 #[derive(Clone, Copy, Debug)]

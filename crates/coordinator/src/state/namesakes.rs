@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A process with an empty disk never displaces another.
 //! - One that came empty gives way to one with files only until a step is saved, since it may then have what the other lacks.
-//! - While a job lacks files, the two take ever longer turns. Either may have them, and repair copies them meanwhile.
+//! - While a job lacks files, or may lack those of that host's former disk, the two take ever longer turns. Either may have them, and repair copies them meanwhile.
 //! - No file counts as lost while a process with files waits for its turn, since no listing shows what that has.
 
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::Peer;
 
-use crate::state::{Order, Session, State};
+use crate::state::{JobEntry, Order, Session, State};
 
 const FIRST_TURN: Duration = Duration::from_secs(2);
 const TURN_MAX: Duration = Duration::from_secs(600);
@@ -34,6 +34,7 @@ impl State {
     /// Must be called before `session` replaces the host's last.
     pub(super) fn note_tenant(&mut self, session: &Session) {
         let peer = &session.info.peer;
+        self.note_process(peer, session.came_empty);
         let Some(host) = self.hosts.get(&peer.id) else { return };
         let earlier = host.session.as_ref().map(|it| &it.info).or(host.lost_info.as_ref());
         if earlier.is_some_and(|earlier| earlier.peer.address == peer.address) {
@@ -54,7 +55,7 @@ impl State {
         let Tenancy { turn, stands_in_at, .. } = self.hosts[&caller.id].tenancy;
         let has_nothing_new = stands_in_at.is_some_and(|steps| steps == self.saved_steps());
         let has_had_its_turn = turn.is_none_or(|(began, length)| began.elapsed() >= length);
-        let gives_way = has_nothing_new || has_had_its_turn && self.lacks_files();
+        let gives_way = has_nothing_new || has_had_its_turn && self.may_need_files_of(&caller.id);
         (is_empty || !gives_way).then_some(session)
     }
 
@@ -79,9 +80,11 @@ impl State {
         self.jobs.values().map(|job| job.record.saved_step()).fold(0, u64::wrapping_add)
     }
 
-    fn lacks_files(&self) -> bool {
-        self.jobs
-            .values()
-            .any(|job| job.live.copies.as_ref().is_some_and(|(copies, _)| copies.lost.is_some()))
+    fn may_need_files_of(&self, id: &HostId) -> bool {
+        let lacks_files = |JobEntry { record, live }: &JobEntry| {
+            live.copies.as_ref().is_some_and(|(copies, _)| copies.lost.is_some())
+                || live.blocked.is_some() && live.proven_step > record.saved_step()
+        };
+        self.jobs.values().any(lacks_files) || self.register.unheard.replaced_hosts().any(|host| host == id)
     }
 }

@@ -181,7 +181,7 @@ impl Term {
         });
         let mut inventory = Inventory::of_hosts(hosts.collect(), self.files.clone());
         inventory.pool_size = state.pool_size();
-        inventory.contested_host = state.contested_host().cloned();
+        inventory.unheard_disk = state.unheard_disk();
         inventory.stable_host_count = state.stable_host_count();
         inventory.last_listings = self.last_listings.clone();
         inventory.trusted_revision = state.register.trusted_revision();

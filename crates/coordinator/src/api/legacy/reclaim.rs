@@ -59,6 +59,9 @@ impl Leader {
         if let Some(host) = self.term.state().hosts.keys().find(|host| !inventory.still_has(host)) {
             return wait(format!("host {host} may have its newest step; start that host, forget it"));
         }
+        if let Some(why) = &inventory.unheard_disk {
+            return wait(format!("no present host has a later step; {why}"));
+        }
         let mut submission = Submission::new(user, job.clone(), (self.term.config.platform.unix_time_s)());
         if let Some(point) = &job.spec.fork {
             let Some(first) = step_of_lost_fork(id, job, point.step, &inventory).await else {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::files::{FileId, Kind, Peer};
 use trimtab_checkpoint::{HostId, JobId};
 
 use crate::inventory::Inventory;
@@ -77,6 +77,8 @@ pub(crate) enum Change<'a> {
     Listed(&'a Inventory, u64),
     /// Each of these revisions that is as late as the head has been read.
     Examined(&'a Inventory),
+    /// Nothing of this host listens at this address any more.
+    FormerProcessGone(&'a Peer),
     /// This term has written a revision to the store.
     Stored(&'a FileId, Box<Revision>),
     /// The disks show that an earlier term has confirmed this one.
@@ -243,7 +245,9 @@ impl State {
                 for listed in inventory.hosts.iter().filter(|host| !host.gone.is_cancelled()) {
                     hosts.entry(listed.peer.id.clone()).and_modify(|host| host.is_examined = true);
                 }
+                self.note_heard(inventory);
             }
+            Change::FormerProcessGone(peer) => self.note_gone(peer),
             Change::Stored(file, revision) => {
                 register.read.insert(file.clone());
                 // A later revision may have been found on a disk meanwhile.
@@ -319,6 +323,7 @@ impl State {
     /// Forgets a host that is gone for good, unless it has just come back.
     pub fn forget(&mut self, id: &HostId) {
         if self.hosts.get(id).is_none_or(|host| host.session.is_none()) {
+            self.register.unheard.forget(id);
             let is_spot = self.hosts.remove(id).map_or(self.has_gone_for_good(id), |host| host.is_spot());
             if is_spot {
                 // Revisions keep that order, by which any leader knows a repetition of this one.
@@ -380,12 +385,15 @@ impl State {
     pub fn mark_current_jobs(&mut self, inventory: &Inventory) {
         let expected_hosts = self.hosts_expected();
         self.knows_every_job |= expected_hosts < self.stable_hosts().count() + 2;
-        let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
+        self.drop_unneeded_disks(inventory);
+        let unheard = self.register.unheard.replaced_hosts().filter(|id| self.has_an_unheard_disk(id));
+        let unheard = BTreeSet::from_iter(unheard.cloned());
+        let pool = snapshot(&self.hosts, &self.jobs, inventory, &unheard, expected_hosts);
         if let Some(number) = self.register.lost_revision(&pool) {
             self.learn_from(Revision { number, resting: None, ..self.register.head.clone() });
         }
         self.obey_drain_orders();
-        let pool = snapshot(&self.hosts, &self.jobs, inventory, expected_hosts);
+        let pool = snapshot(&self.hosts, &self.jobs, inventory, &unheard, expected_hosts);
         let (was_rewound, had_quorum) = (self.register.is_rewound, self.register.has_quorum);
         self.register.review(&pool);
         if self.register.has_quorum && !had_quorum && self.register.number() > 0 {
@@ -491,6 +499,7 @@ impl State {
             ..self.register.draft(term_id, &records(&self.jobs))
         };
         self.add_voters(&mut revision);
+        self.add_unheard(&mut revision);
         revision
     }
 }
@@ -503,10 +512,11 @@ fn snapshot<'a>(
     hosts: &'a BTreeMap<HostId, HostEntry>,
     jobs: &'a BTreeMap<JobId, JobEntry>,
     inventory: &'a Inventory,
+    unheard: &BTreeSet<HostId>,
     expected_hosts: usize,
 ) -> Snapshot<'a> {
     let stable = || hosts.iter().filter(|(_, host)| !host.is_spot()).map(|(id, _)| id);
     // Records were rebuilt by reading from the hosts again, which may have missed the files of one that was lost meanwhile.
-    let absent = stable().filter(|id| !inventory.still_has(id)).collect();
+    let absent = stable().filter(|id| !inventory.still_has(id) || unheard.contains(id)).collect();
     Snapshot { inventory, records: records(jobs), hosts: stable().collect(), absent, expected_hosts }
 }

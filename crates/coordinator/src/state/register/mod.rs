@@ -22,6 +22,7 @@ pub(crate) mod revision;
 pub(crate) mod run;
 pub(crate) mod sharing;
 mod staleness;
+mod unheard;
 mod voters;
 pub(crate) mod witnesses;
 
@@ -52,6 +53,7 @@ use crate::state::register::quarantine::Quarantine;
 use crate::state::register::revision::Revision;
 use crate::state::register::run::{Doubt, Run};
 use crate::state::register::sharing::Sharing;
+use crate::state::register::unheard::Unheard;
 
 /// What this process has seen of the register, whether or not it was the leader then.
 pub(crate) type Memory = Arc<Mutex<Remembered>>;
@@ -123,6 +125,7 @@ pub(crate) struct Register {
     pub is_spread: bool,
     /// The known hosts that this term has found without any revision, and which have thus lost their disks.
     emptied: BTreeSet<HostId>,
+    pub unheard: Unheard,
     /// The latest step of each job in the revisions that have another origin than the head, or its number and other content.
     /// Any other earlier revision knows more than the head only if it was never confirmed.
     heard: JobList,
@@ -433,6 +436,7 @@ impl Register {
         (self.runs, self.imports) = (revision.running.clone(), revision.imports.clone());
         let any_step = || revision.imports.iter().map(|id| (id.clone(), u64::MAX)).collect();
         self.abandoned.clear();
+        self.unheard.adopt(&revision);
         self.import_steps = revision.import_steps.clone().unwrap_or_else(any_step);
         (self.has_quorum, self.confirmed, self.next_checkpoint) = (false, None, None);
         (self.voters, self.one_of_two_will_do, self.first_confirmed) = (revision.voters(), false, None);
@@ -536,6 +540,7 @@ impl Register {
         Revision {
             number: self.head.number,
             origin: if self.head.number == 0 { term_id } else { self.head.origin },
+            oldest_leader: sharing::FIRST_PROTOCOL.max(self.head.oldest_leader),
             term_id,
             running,
             // Records that may be out of date must not replace the hash that will show when they are rebuilt.

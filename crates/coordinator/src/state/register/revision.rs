@@ -3,6 +3,7 @@
 //! Its size grows with the hosts, the users and the running jobs. Of the other jobs it lists a bounded number of changes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trimtab_checkpoint::files::{File, FileId, Kind};
@@ -15,6 +16,7 @@ use crate::state::register::job_list::JobList;
 use crate::state::register::quarantine::Quarantine;
 use crate::state::register::run::Run;
 use crate::state::register::sharing::Sharing;
+use crate::state::register::unheard::Replaced;
 
 /// The id that revisions are filed under, which no job may have.
 pub(crate) fn register_id() -> JobId {
@@ -32,6 +34,9 @@ pub(crate) struct Revision {
     /// same, and they begin again if a leader with an empty store takes the pool for a new one.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub origin: u128,
+    /// A host that has this revision follows no server of an earlier protocol, which would drop orders from the register.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub oldest_leader: u32,
     /// The term that wrote it. Including this makes every term write at least one revision.
     pub term_id: u128,
     /// The stable hosts that were present, and so were sent this revision.
@@ -44,6 +49,14 @@ pub(crate) struct Revision {
     /// It is set where spot hosts let jobs go on with one stable host.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub one_of_two_will_do: bool,
+    /// Where each stable host was last known to listen.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub addresses: BTreeMap<HostId, Arc<str>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub replaced: Replaced,
+    /// They have no vote, but may have copies.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub spot_hosts: BTreeSet<HostId>,
     /// The hosts of the first few racks, each with its rack.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub racks: BTreeMap<HostId, String>,

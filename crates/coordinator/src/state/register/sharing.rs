@@ -9,6 +9,8 @@ use trimtab_checkpoint::JobId;
 
 use crate::policy::Limits;
 
+/// The servers of earlier protocols would drop these orders from the register.
+pub(crate) const FIRST_PROTOCOL: u32 = 16;
 /// Every revision has all entries, and goes to every stable host.
 pub(crate) const ENTRIES_MAX: usize = 2048;
 

@@ -19,7 +19,7 @@ use trimtab_checkpoint::saved::{Manifest, adoptable, drop_log, history, proven_s
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
-use crate::cause::name_some;
+use crate::cause::{NAMED_HOSTS_MAX, name_some};
 use crate::error::Deposed;
 use crate::inventory::Inventory;
 use crate::record::{DesiredState, JobRecord, Saved};
@@ -131,7 +131,7 @@ async fn restore_from(
             "step {step} may have been saved, and some of its files cannot be read or given all their copies now; make \
              room on the disks, or add a host"
         )),
-        _ if proven > record.saved_step() => Err(why_behind(id, &record, proven, is_step_lost)),
+        _ if proven > record.saved_step() => Err(why_behind(id, &record, proven, is_step_lost, &inventory)),
         (_, Some(saved)) => {
             loadable(term, &record.submission.job, &saved.manifest, &inventory).await.map(Some)
         }
@@ -249,7 +249,8 @@ async fn has_every_file(name: &FileId, inventory: &Inventory) -> bool {
 }
 
 fn may_return(term: &Term, host: &HostId, inventory: &Inventory) -> bool {
-    inventory.host(host).is_none() && term.state().hosts.contains_key(host)
+    let state = term.state();
+    inventory.host(host).is_none() && state.hosts.contains_key(host) || state.has_an_unheard_disk(host)
 }
 
 /// The files that the next saved step may merge into its own, and that the hosts remove once it is committed. If one is gone,
@@ -290,7 +291,7 @@ pub(crate) fn has_its_shards(manifest: Manifest, name: &FileId, inventory: &Inve
 }
 
 /// Why the record cannot be moved to the step that the disks prove.
-fn why_behind(id: &JobId, record: &JobRecord, proven: u64, is_lost: bool) -> String {
+fn why_behind(id: &JobId, record: &JobRecord, proven: u64, is_lost: bool, inventory: &Inventory) -> String {
     if is_lost {
         let lost = format!(
             "data was lost: a job with this id had saved step {proven} or the next, and no host has all of that"
@@ -301,9 +302,11 @@ fn why_behind(id: &JobId, record: &JobRecord, proven: u64, is_lost: bool) -> Str
             record.saved_step()
         );
     }
+    let advice = inventory.unheard_disk.as_deref().unwrap_or(
+        "bring back the hosts that ran the job, or forget those that are gone for good and lower --expect-hosts",
+    );
     format!(
-        "the metadata store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; \
-         bring back the hosts that ran the job, or forget those that are gone for good and lower --expect-hosts"
+        "the metadata store has gone back: step {proven} or the next was saved, and the present hosts lack part of it; {advice}"
     )
 }
 
@@ -344,6 +347,15 @@ pub(crate) async fn give_up_lost_step(term: &Arc<Term>, id: &JobId) -> Result<()
         with_every_chunk(term, job, manifest, &saved.manifest, &inventory)
             .await
             .map_err(nothing_to_go_on_from)?;
+    }
+    let replaced = Vec::from_iter(term.state().register.unheard.replaced_hosts().map(ToString::to_string));
+    if !replaced.is_empty() {
+        return Err(format!(
+            "job {id} is not resumed, since that would remove part of a saved step, and the rest may be on the former disk of \
+             host {}. Bring that disk back; or if it is gone for good, stop the host, run `trimtab drain HOST --forget`, and \
+             start it again",
+            name_some(replaced.into_iter(), NAMED_HOSTS_MAX)
+        ));
     }
     // A disk may have come back meanwhile.
     if inventory.is_complete() && !may_have_a_later_step(id, job, step, &inventory).await {

@@ -176,6 +176,7 @@ pub(super) async fn restate_lost_order(
         let mut newer = inventory.submissions_after(id, Some(record.submission.age()));
         let is_lost = state.register.has_quorum()
             && state.hosts.keys().all(|host| inventory.still_has(host))
+            && inventory.unheard_disk.is_none()
             && newer.all(|file| inventory.holders(file).intact.is_empty() || state.register.is_foreign(file));
         let mut next = record.with_desired_state(match desired_state {
             DesiredState::Fail(_) => DesiredState::Fail("it had failed, for a reason that was lost".into()),
