@@ -14,4 +14,4 @@ So a fork that got 503 can still come back without its files, if an old store ha
 
 **Tests.** `the_files_of_a_restore_that_was_given_up_are_never_taken_for_a_later_jobs` and `a_fork_that_was_swept_away_does_not_come_back_with_its_submission`. The simulator's client now looks a job up by its id, as users do, and not by its uid.
 
-**Cost.** About 100 bytes on each host for each failed restore. The later job's files, and its folder in the archive, are named `x~2`.
+**Cost.** About 100 bytes on each host for each failed restore. The later job's files are named `x~2`.

@@ -92,3 +92,5 @@
 | [RC10, RC14, TA3](rc10-rc14-attempts-undo-later-orders.md) | An attempt that got 503 undid a later order. |
 | [RC17](rc17-a-deposed-leaders-refusal.md) | A deposed leader said that the pool had gone back. |
 | [G12, G54](g12-g54-a-clone-of-the-store.md) | A clone of the store confirmed orders while the original's leader still answered. |
+| [RC11, RC12, G7, TA1, TA10](rc11-rc12-disks-that-were-not-heard.md) | A step was given up while its holders were only away. |
+| [TF1 to TF9](tf1-attempts-in-an-old-store.md) | An attempt that got 503 won with an old store, and two faults of the new order of revisions (partly open). |

@@ -28,7 +28,7 @@ It has a fixed set of voters. Changes of those are joint, as before, and only th
 A new random test of the simulator, with full disks, restarts and lost stores, still failed 27 of its first 80 seeds. The order was right, but three other things trusted attempts.
 
 - **A term that could confirm nothing showed its head,** which may be an attempt. It now looks for the newest revision that a majority of the disks has under its own ballot, and shows a token, a reservation or a job only where both agree.
-  One voter of two cannot see a majority, so there a revision counts that the absent voter was sent. That leaves a gap if the server died in that very write.
+  One voter of two cannot see a majority, so there a revision counts that the absent voter was sent. That leaves [a gap](../../bugs/store/tf1-attempts-in-an-old-store.md).
 - **Every earlier revision added its tokens and its saved steps,** in case the numbers had begun again. Revisions now name the term that began their numbers, and only one of another origin adds anything but revocations.
 - **The submission of an order that got 503 replaced the confirmed one** on the stable disks. Older submissions now stay until the newest is witnessed.
 

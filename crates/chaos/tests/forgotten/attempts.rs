@@ -5,7 +5,7 @@ use trimtab_coordinator::LimitsChange;
 use super::*;
 
 /// Only host 0 has room while the servers restart. Then it goes, and so does the store.
-fn restart_beside_full_disks(cluster: &mut Scripted<'_>, times: usize) {
+pub(super) fn restart_beside_full_disks(cluster: &mut Scripted<'_>, times: usize) {
     let (others, servers) = (1..cluster.layout().host_count, Vec::from_iter(cluster.layout().servers()));
     others.clone().for_each(|host| cluster.set_full(host, true));
     for _ in 0..times {
@@ -98,15 +98,16 @@ fn resume_after_refused(attempts: &[DesiredState]) {
         attempts.iter().for_each(|wish| assert!(!order(cluster, "other", wish.clone())));
         let is_last = |file: &FileId| file.job == id("other") && file.step == 1 + attempts.len() as u64;
         assert_eq!(holders(cluster, is_last), [3, 4]);
+        let with_the_attempts = store(cluster);
         crash(cluster, Files::new());
         (0..3).for_each(|host| cluster.set_full(host, false));
         start_all_but(cluster, &[3, 4]);
         assert!(order(cluster, "other", DesiredState::Run));
-        for _ in 0..2 {
+        for store in [with_the_attempts, Files::new(), Files::new()] {
             bring_back(cluster);
             let view = status(cluster, "other").unwrap().unwrap();
             assert_eq!(view.submission.desired_state, DesiredState::Run);
-            crash(cluster, Files::new());
+            crash(cluster, store);
         }
     });
 }
@@ -202,6 +203,25 @@ fn a_job_whose_deletion_no_disk_took_is_whole_or_gone_after_a_loss_of_the_store(
         if !matches!(state(cluster, "job"), Err(LeaderError::NotFound(_))) {
             assert_eq!(problems(cluster, "job"), [""; 0]);
         }
+    });
+}
+
+#[test]
+fn one_host_of_two_shows_a_running_job_though_the_server_died_with_the_other() {
+    run_on(2, 2, &[], |cluster| {
+        restart_all_but(cluster, &[0]);
+        assert!(status(cluster, "job").is_some(), "the status is withheld");
+    });
+}
+
+#[test]
+fn a_pool_answers_although_only_an_absent_host_shares_a_revision_with_another() {
+    run_on(3, 2, &[], |cluster| {
+        cluster.set_full(2, true);
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        restart_all_but(cluster, &[1]);
+        assert_eq!(state(cluster, "job"), Ok(JobState::Paused));
     });
 }
 

@@ -38,12 +38,45 @@ fn a_snapshot_of_every_machine_takes_no_step_away() {
     });
 }
 
+/// Host 0 cannot tell whether the other has taken the revision.
 #[test]
-#[should_panic(expected = "the status is withheld")]
-fn one_host_of_two_shows_a_running_job_though_the_server_died_with_the_other() {
+#[should_panic(expected = "the limit has gone back")]
+fn one_host_of_two_shows_no_order_that_the_other_had_no_room_for() {
     run_on(2, 2, &[], |cluster| {
-        restart_all_but(cluster, &[0]);
-        assert!(status(cluster, "job").is_some(), "the status is withheld");
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        cluster.set_full(1, true);
+        assert!(cluster.ask(5000, |leader| attempts::set_max_hosts(leader, 2)).is_none());
+        restart_all_but(cluster, &[1]);
+        let shown = cluster.ask(LIMIT_MS, attempts::max_hosts);
+        crash(cluster, Files::new());
+        cluster.replace_files(0, Files::new());
+        cluster.set_full(1, false);
+        start_all_but(cluster, &[]);
+        assert!(
+            shown.is_none() || cluster.ask(LIMIT_MS, attempts::max_hosts) == shown,
+            "the limit has gone back"
+        );
+    });
+}
+
+/// A revocation counts in whichever revision it is found.
+#[test]
+#[should_panic(expected = "the token is revoked")]
+fn a_revocation_that_one_disk_took_does_not_undo_a_later_addition_of_that_token() {
+    let (token, account) = (blake3::hash(b"eve"), || Account { user: "eve".into(), is_admin: false });
+    let add = move |leader: Leader| async move { leader.add_account(token, &account()).await };
+    run_on(3, 2, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        assert_eq!(cluster.ask(LIMIT_MS, add), Some(true));
+        (1..3).for_each(|host| cluster.set_full(host, true));
+        assert_eq!(cluster.ask(5000, async |leader: Leader| leader.revoke_account("eve").await), None);
+        attempts::restart_beside_full_disks(cluster, 0);
+        assert_eq!(cluster.ask(LIMIT_MS, add), Some(true));
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        let found = cluster.ask(LIMIT_MS, move |leader| async move { leader.account(token) });
+        assert_eq!(found, Some(Some(account())), "the token is revoked");
     });
 }
 

@@ -38,7 +38,7 @@ fn a_resume_removes_no_part_of_a_step_until_the_emptied_hosts_are_forgotten() {
     }
 }
 
-/// The stable hosts only store, and the job is paused after step 20.
+/// The stable hosts only store, and the job has shown step 20.
 fn with_spot_hosts(stable: usize, script: impl FnOnce(&mut Scripted<'_>)) {
     let host_count = stable + 2;
     let mut scenario = Scenario { hosts_wanted: 2, spot_hosts: 2, ..Scenario::clean(0) };
@@ -48,7 +48,10 @@ fn with_spot_hosts(stable: usize, script: impl FnOnce(&mut Scripted<'_>)) {
         (cluster.expected_hosts, cluster.storage_only) = (Some(stable), (0..stable).collect());
         restart_all_but(cluster, &[]);
         await_shown(cluster, 20);
+        assert_eq!(cluster.violations, []);
         script(cluster);
+        // A record that is rebuilt looks like a commit, and the script has wiped the stable copies of its step.
+        cluster.violations.retain(|it| !it.detail.ends_with("on no stable host"));
     });
 }
 
@@ -60,7 +63,7 @@ fn a_new_leader_gives_no_step_up_that_a_silent_spot_host_has() {
             let step = cluster.committed_step().unwrap();
             crash(cluster, kept);
             let (shown, since_s) = (cluster.recorder().newest().unwrap().step, cluster.now_s());
-            let [stable, spot @ 3..] = manifest_holders(cluster, step)[..] else {
+            let [stable, spot @ (3 | 4)] = manifest_holders(cluster, step)[..] else {
                 panic!("no spot host has it")
             };
             cluster.replace_files(stable, Files::new());

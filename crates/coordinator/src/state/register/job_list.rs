@@ -45,6 +45,9 @@ pub(crate) struct ListedJob {
     /// The version of its newest submission, and what that asks for. Earlier versions did not list it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub order: Option<(u64, DesiredState)>,
+    /// That submission's [`revision`](crate::record::Submission::revision), or 0 if it is not known.
+    #[serde(default)]
+    pub revision: u64,
     /// The highest number that its record has had. No step of an earlier generation may be adopted.
     #[serde(default)]
     pub generation: u64,
@@ -92,6 +95,7 @@ impl ListedJob {
             saved_step,
             manifest: None,
             order: None,
+            revision: 0,
             generation: 0,
             user: (!is_deleted(record)).then(|| record.submission.user.clone()),
             lost_generation: None,
@@ -123,6 +127,11 @@ impl JobList {
                 other => other.clone(),
             };
             let order = self.lost_order(id, record).or(Some((record.submission.version, desired_state)));
+            let revision = if self.lost_order(id, record).is_some() {
+                self.revision(id)
+            } else {
+                record.submission.revision
+            };
             let manifest = saved.map(|Saved { manifest, .. }| {
                 let is_saved_again =
                     |it: &FileId| it.step == manifest.step && it.generation > manifest.generation;
@@ -135,6 +144,7 @@ impl JobList {
                 ListedJob {
                     manifest,
                     order,
+                    revision,
                     generation,
                     lost_generation,
                     ..ListedJob::new(record, saved_step)
@@ -162,8 +172,17 @@ impl JobList {
     pub fn with_abandoned(mut self, uids: &BTreeSet<JobId>) -> Self {
         for uid in uids {
             let order = Some((0, DesiredState::Delete));
-            let (name, saved_step, manifest, user, lost_generation) = Default::default();
-            let job = ListedJob { name, saved_step, manifest, order, generation: 1, user, lost_generation };
+            let (name, saved_step, manifest, revision, user, lost_generation) = Default::default();
+            let job = ListedJob {
+                name,
+                saved_step,
+                manifest,
+                order,
+                revision,
+                generation: 1,
+                user,
+                lost_generation,
+            };
             self.present.entry(uid.clone()).or_insert(job);
         }
         self
@@ -234,7 +253,18 @@ impl JobList {
 
     /// The same, if `record` lacks it.
     pub fn lost_order(&self, id: &JobId, record: &JobRecord) -> Option<(u64, DesiredState)> {
-        self.order(id).filter(|(version, _)| *version > record.submission.version).cloned()
+        let is_given_up = self.has_given_up(id, record.submission.age());
+        self.order(id).filter(|(version, _)| is_given_up || *version > record.submission.version).cloned()
+    }
+
+    fn revision(&self, id: &JobId) -> u64 {
+        self.present.get(id).or(self.lost.get(id)).map_or(0, |job| job.revision)
+    }
+
+    /// Whether the listed order was given later than a submission of this age, and knew nothing of that.
+    pub fn has_given_up(&self, id: &JobId, (version, revision): (u64, u64)) -> bool {
+        (1..self.revision(id)).contains(&revision)
+            && self.order(id).is_some_and(|(listed, _)| version >= *listed)
     }
 
     pub fn manifest(&self, id: &JobId) -> Option<FileId> {

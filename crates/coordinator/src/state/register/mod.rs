@@ -248,7 +248,8 @@ impl Register {
 
     /// The listed uids that follow the first with the id of `uid`.
     pub fn successors(&self, uid: &JobId) -> impl Iterator<Item = &JobId> {
-        self.unclaimed.range(uid.successors_of_first()).chain(self.listed.successors(uid))
+        let uids = self.unclaimed.range(uid.successors_of_first()).chain(self.listed.successors(uid));
+        uids.filter(|uid| !self.is_abandoned(uid))
     }
 
     /// Whether this submission is of another job than the record with its id, or was given up.

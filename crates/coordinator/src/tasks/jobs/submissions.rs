@@ -52,7 +52,10 @@ pub(crate) async fn adopt_submission(
         // It may be of an order that is being witnessed.
         records::settle(term, id).await;
     }
-    let (age, old) = (age(), record());
+    let is_given_up = |age| term.state().register.listed_jobs().has_given_up(id, age);
+    // The record may be that of an attempt, from an old store or from the first disk that called.
+    let (is_an_attempt, old) = (age().is_some_and(is_given_up), record());
+    let age = age().filter(|_| !is_an_attempt);
     if old.is_none() && term.state().register.is_unfinished_import(id) {
         return Ok(());
     }
@@ -62,7 +65,12 @@ pub(crate) async fn adopt_submission(
         let Ok(content) = inventory.fetch(file).await else { continue };
         let Ok(submission) = serde_json::from_slice::<Submission>(content.bytes()) else { continue };
         let is_foreign = old.as_ref().is_some_and(|old| !old.submission.is_same_job(&submission));
-        if is_foreign {
+        if is_an_attempt {
+            let listed = term.state().register.listed_jobs().order(id).map(|(version, _)| *version);
+            if Some(submission.version) < listed || is_given_up(submission.age()) {
+                continue;
+            }
+        } else if is_foreign {
             let manifest = OptionFuture::from(rivals_manifest.map(|it| read_manifest(inventory, it))).await;
             if !manifest.is_some_and(|it| it.is_ok_and(|it| it.fingerprint == submission.job.fingerprint())) {
                 term.handle(Event::Register(Change::ForeignSubmission(file)));
@@ -70,7 +78,7 @@ pub(crate) async fn adopt_submission(
             }
         } else if Some(submission.age()) <= age {
             continue;
-        } else if was_given_up(file, age, inventory) {
+        } else if was_given_up(file, age, inventory) || is_given_up(submission.age()) {
             term.handle(Event::Register(Change::ForeignSubmission(file)));
             continue;
         }
@@ -154,6 +162,10 @@ async fn take_up(
             let generation = next.generation.max(record.generation + 1);
             (is_foreign && has_no_step(record)).then_some(JobRecord { generation, ..next })
         }
+        Some(record) if term.state().register.listed_jobs().has_given_up(id, record.submission.age()) => {
+            let version = submission.version.max(record.submission.version) + 1;
+            Some(record.clone().with_submission(Submission { version, ..submission }))
+        }
         Some(record) if record.submission.age() >= submission.age() => None,
         Some(record) => Some(record.clone().with_submission(submission)),
     };
@@ -183,8 +195,10 @@ pub(super) async fn restate_lost_order(
             other => other,
         });
         // With the lowest revision, it gives way to the true submission if a disk with that returns.
+        let version = version.max(record.submission.version);
         (next.submission.version, next.submission.revision, next.submission.is_restated) = (version, 0, true);
-        is_lost.then_some(next)
+        // A deleted job has no job file to go on with.
+        (is_lost && record.submission.desired_state != DesiredState::Delete).then_some(next)
     };
     if !term.state().jobs[id].live.is_current && records::update(term, id, restate).await? {
         tracing::warn!(job = %id, "every copy of its newest submission is lost; took its state from the register");
