@@ -102,11 +102,13 @@ fn if_all_hosts_leave_with_some_state_the_first_goes_and_the_others_wait_for_it(
         let first =
             (0..3).find(|&host| missing_on(cluster, [host]).iter().any(|it| it.kind.is_state())).unwrap();
         let others = Vec::from_iter((0..3).filter(|&host| host != first));
-        cluster.hang_disk(first, 500);
+        // It waits for their rereads, so it is still there when their notices come.
+        others.iter().for_each(|&host| _ = cluster.set_ailing(host, Ailment::HungReads, true));
         take_back(cluster, &[first]);
         cluster.wait(200);
         take_back(cluster, &others);
         await_exits(cluster, &[first]);
+        others.iter().for_each(|&host| _ = cluster.set_ailing(host, Ailment::HungReads, false));
         cluster.wait(2000);
         cluster.revive(first);
         await_exits(cluster, &others);
