@@ -237,3 +237,20 @@ fn a_term_answers_nothing_while_another_may_count_its_restarted_hosts() {
         assert!(cluster.now_s() >= started_s + 3.0, "it took {} s", cluster.now_s() - started_s);
     });
 }
+
+#[test]
+fn one_host_of_two_shows_no_order_that_the_other_had_no_room_for() {
+    run_on(2, 2, &[], |cluster| {
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        cluster.set_full(1, true);
+        assert!(cluster.ask(5000, |leader| set_max_hosts(leader, 2)).is_none());
+        restart_all_but(cluster, &[1]);
+        let shown = cluster.ask(LIMIT_MS, max_hosts);
+        crash(cluster, Files::new());
+        cluster.replace_files(0, Files::new());
+        cluster.set_full(1, false);
+        start_all_but(cluster, &[]);
+        assert!(shown.is_none() || cluster.ask(LIMIT_MS, max_hosts) == shown, "the limit has gone back");
+    });
+}

@@ -38,28 +38,6 @@ fn a_snapshot_of_every_machine_takes_no_step_away() {
     });
 }
 
-/// Host 0 cannot tell whether the other has taken the revision.
-#[test]
-#[should_panic(expected = "the limit has gone back")]
-fn one_host_of_two_shows_no_order_that_the_other_had_no_room_for() {
-    run_on(2, 2, &[], |cluster| {
-        assert!(order(cluster, "job", DesiredState::Pause));
-        cluster.wait(WATCH_MS);
-        cluster.set_full(1, true);
-        assert!(cluster.ask(5000, |leader| attempts::set_max_hosts(leader, 2)).is_none());
-        restart_all_but(cluster, &[1]);
-        let shown = cluster.ask(LIMIT_MS, attempts::max_hosts);
-        crash(cluster, Files::new());
-        cluster.replace_files(0, Files::new());
-        cluster.set_full(1, false);
-        start_all_but(cluster, &[]);
-        assert!(
-            shown.is_none() || cluster.ask(LIMIT_MS, attempts::max_hosts) == shown,
-            "the limit has gone back"
-        );
-    });
-}
-
 /// A revocation counts in whichever revision it is found.
 #[test]
 #[should_panic(expected = "the token is revoked")]

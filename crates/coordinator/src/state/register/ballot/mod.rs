@@ -8,7 +8,8 @@
 //! Invariants:
 //! - No revision enters a ballot before a majority has promised it. Every later term therefore takes a higher one, however many
 //!   terms have written to only a few disks, or only to a store.
-//! - A revision is confirmed only in a ballot that was promised to its own term.
+//! - A revision is confirmed only in a ballot that was promised to its own term, and only under its first number. Any term may
+//!   use the others, with revisions that follow from that one, even while its own term lives on with another store.
 //! - No disk loses a promise, but for a higher one.
 
 use trimtab_checkpoint::files::FileId;
@@ -19,7 +20,7 @@ const NUMBERS_PER_BALLOT: u64 = 1_000_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
     pub number: u64,
-    /// The ballot that it asks for, or 0 if its term has one already.
+    /// The ballot that it asks for, or 0 if it is the first of a promised one.
     pub asks_for: u64,
 }
 
@@ -67,11 +68,8 @@ impl Ballot {
         if self.is_promised && ballot < self.number {
             return Rank { number: self.number * NUMBERS_PER_BALLOT, asks_for: 0 };
         }
-        // Any number of attempts may share a ballot's last number, so that one is never confirmed.
         let last = (ballot + 1) * NUMBERS_PER_BALLOT - 1;
-        let number = last.min(head + 1);
-        let asks_for = if self.is_promised && number < last { 0 } else { self.number.max(ballot + 1) };
-        Rank { number, asks_for }
+        Rank { number: last.min(head + 1), asks_for: self.number.max(ballot + 1) }
     }
 }
 

@@ -181,6 +181,18 @@ fn nor_does_one_that_uses_up_the_numbers_of_a_ballot() {
     assert_eq!([ballot.next(last.number - 1), ballot.next(last.number)], [last; 2]);
 }
 
+/// The model has one term at a time. Here a stand-in with an empty store has found the attempt of a term that then goes on.
+#[test]
+fn no_term_confirms_a_revision_below_those_with_which_another_has_asked_for_a_ballot() {
+    let ballot = Ballot::promised_by(Rank { number: NUMBERS_PER_BALLOT, asks_for: 0 });
+    let attempt = ballot.next(NUMBERS_PER_BALLOT);
+    let asked = (0..6).fold(attempt, |head, _| Ballot::above([head]).next(head.number));
+    let second = ballot.next(attempt.number);
+    assert!(second < asked && !second.can_be_confirmed());
+    let third = Ballot::promised_by(second).next(second.number);
+    assert!(third > asked && third.can_be_confirmed());
+}
+
 #[test]
 fn terms_that_add_to_the_number_let_one_disk_outrank_a_majority() {
     let history = search(Rule::EveryTermAdds, NUMBERS_PER_BALLOT, 6, false).unwrap_err();
