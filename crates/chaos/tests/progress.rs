@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use trimtab_chaos::history::Step;
-use trimtab_chaos::nemesis::{Disruption, Node, Phase, Testbed};
+use trimtab_chaos::nemesis::{Defect, Disruption, Node, Phase, Testbed};
 use trimtab_chaos::rng::Rng;
 use trimtab_chaos::sim::{LONG_LINE_VARIANT, Scenario, Scripted, Simulator, Survivals};
+use trimtab_checkpoint::sabotage::TamperSite;
+use trimtab_coordinator::HostState;
 
 const HOSTS: usize = 11;
 const STABLE_HOSTS: usize = 3;
@@ -203,6 +205,66 @@ fn a_host_that_has_returned_from_a_failed_link_takes_part_in_later_hand_ins() {
         assert_eq!(cluster.take_hosts_let_go(), [leaver]);
     });
     assert!(recomputed(&records[5]) <= IN_FLIGHT);
+}
+
+#[test]
+fn a_pause_of_the_only_server_costs_no_work() {
+    (0..3u64).into_par_iter().for_each(|seed| {
+        let records = Line { seed, ..LINE }.run(2, |cluster| {
+            await_share(cluster, 2, 0.4);
+            let server = cluster.leader();
+            cluster.disrupt(&[server], Disruption::Freeze);
+            cluster.wait(4500 + 1500 * seed);
+            cluster.revive(server);
+            cluster.wait_until("the step is saved", |it| it.committed_step() >= Some(2));
+        });
+        assert_eq!(recomputed(&records[1]), 0, "seed {seed}");
+    });
+}
+
+/// What the leader says of a host.
+fn standing(cluster: &mut Scripted<'_>, host: Node) -> (HostState, String) {
+    let name = cluster.layout().name(host);
+    let hosts = cluster.ask(10_000, |leader| async move { Ok(leader.hosts()) }).unwrap();
+    let host = hosts.into_iter().find(|it| it.id.as_str() == name).unwrap();
+    (host.state, host.reason.unwrap_or_default())
+}
+
+#[test]
+fn a_host_on_probation_keeps_no_pass_from_outliving_a_loss() {
+    let records = LINE.run(4, |cluster| {
+        await_share(cluster, 1, 0.4);
+        let doubted = replicas(cluster)[0];
+        cluster.set_defect(doubted, Some(Defect::FlipsOneBit(TamperSite::State)));
+        cluster.wait_until("the step is saved", |it| it.committed_step() >= Some(1));
+        await_share(cluster, 4, 0.5);
+        assert!(
+            standing(cluster, doubted).1.contains("computed twice")
+                && count(cluster, doubted, Phase::Backward) > 0
+        );
+        // A host is checked by the next rank of its own layer.
+        let victim = replicas(cluster).into_iter().rfind(|&host| host != doubted).unwrap();
+        cluster.disrupt(&[victim], Disruption::Kill);
+    });
+    assert!(recomputed(&records[3]) < MICROBATCHES / 2, "{}", recomputed(&records[3]));
+}
+
+/// The host's first unit is checked just after a loss has ended its generation. No other follows until the lost host is replaced,
+/// and by then no process is left that has seen the error.
+#[test]
+fn a_host_that_is_caught_between_two_generations_is_quarantined() {
+    Line { keys: &["min_hosts=11"], ..LINE }.run(1, |cluster| {
+        let (faulty, lost) = (1, HOSTS - 3);
+        cluster.set_defect(faulty, Some(Defect::ComputesWrongly));
+        cluster.poll_until("it begins", 1, |it| count(it, faulty, Phase::Counts) > 0);
+        cluster.disrupt(&[lost], Disruption::Kill);
+        cluster.wait(20_000);
+        assert_eq!(standing(cluster, faulty).0, HostState::Quarantined);
+        cluster.disrupt(&Vec::from_iter(0..HOSTS), Disruption::Kill);
+        cluster.set_defect(faulty, None);
+        cluster.replace_machine(faulty);
+        (0..HOSTS).for_each(|host| cluster.revive(host));
+    });
 }
 
 /// Has a change strike a line again and again, less than a pass apart, until two steps are saved.

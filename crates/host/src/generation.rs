@@ -195,8 +195,8 @@ impl Generation {
             begun,
             computed,
         };
-        let control = lot.clone();
-        let training = move |compute| control.attend(train(training, compute));
+        let (control, of_findings) = (lot.clone(), reporter.clone());
+        let training = move |compute| control.attend(train(training, compute), of_findings);
         let training = async { host.train(|compute| lot.meter.clone().measure(compute, training)).await? };
         let saving = async {
             let assignment = reporter.assignment.wait().await;

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - A leader gets a generation's reports only once it has started or adopted that generation.
+//! - A finding is kept until a leader has noted it, whatever becomes of its generation and of the job's process.
 //! - A prepared step is kept until its commit is acknowledged, so an adoption repeats it exactly if rank 0 still waits.
 
 use std::collections::VecDeque;
@@ -11,12 +12,18 @@ use trimtab_protocol::{Assignment, Fault, GenerationId, LastRank, Order, Report,
 
 /// The leader holds back only the newest lines too.
 const OUTPUTS_KEPT: usize = 64;
+/// An earlier leader knows no [`Report::Found`].
+const FINDINGS_PROTOCOL: u32 = 17;
 
 #[derive(Default)]
 pub(crate) struct LastWork {
     pub rank: Option<LastRank>,
     /// `None` once it was told to stop.
     current: Option<Current>,
+    /// At most one of each generation.
+    findings: Vec<(GenerationId, Fault)>,
+    /// That of the connection to the present leader.
+    protocol: u32,
 }
 
 struct Current {
@@ -72,6 +79,13 @@ impl LastWork {
         self.current = None;
     }
 
+    /// Returns the reports that a new leader gets at once.
+    pub fn meet_leader(&mut self, protocol: u32) -> Vec<(GenerationId, Report)> {
+        self.protocol = protocol;
+        let findings = self.findings.iter().filter(|_| protocol >= FINDINGS_PROTOCOL);
+        findings.map(|(id, fault)| (id.clone(), Report::Found(fault.clone()))).collect()
+    }
+
     pub fn lose_leader(&mut self) {
         self.current.iter_mut().for_each(|current| current.is_led = false);
     }
@@ -80,6 +94,7 @@ impl LastWork {
         match order {
             Order::Start(assignment) => self.begin(assignment),
             Order::Stop(id) | Order::Interrupt(id) if self.of(id).is_some() => self.end(),
+            Order::Noted(id) => self.findings.retain(|(found_in, _)| found_in != id),
             Order::Committed(id, _) => self.of(id).into_iter().for_each(|current| current.prepared = None),
             _ => {}
         }
@@ -87,6 +102,11 @@ impl LastWork {
 
     /// Says whether the report is to be sent now.
     pub fn note_report(&mut self, id: &GenerationId, report: &Report) -> bool {
+        if let Report::Found(fault) = report {
+            let is_new = !self.findings.iter().any(|(found_in, _)| found_in == id);
+            self.findings.extend(is_new.then(|| (id.clone(), fault.clone())));
+            return is_new && self.protocol >= FINDINGS_PROTOCOL;
+        }
         let Some(current) = self.of(id) else { return true };
         match report {
             Report::Prepared { .. } => current.prepared = Some(report.clone()),

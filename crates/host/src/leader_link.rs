@@ -1,6 +1,6 @@
 //! A generation's channels to and from the leader.
 //!
-//! Invariant: until the leader has started it, a successor says only whether it is ready. All else waits.
+//! Invariant: until the leader has started it, a successor says only whether it is ready, and what it has found. All else waits.
 
 use std::sync::Arc;
 
@@ -27,14 +27,17 @@ pub(super) struct Reporter {
     reports: mpsc::Sender<(GenerationId, Report)>,
     /// Set when the leader starts the generation.
     pub assignment: Arc<SetOnce<Assignment>>,
-    /// A successor's predecessor and mesh, until it has all that it needs to begin.
-    pub preparing: Arc<Mutex<Option<(GenerationId, u128)>>>,
+    /// Only a successor has one, in whose name it speaks until then.
+    pub predecessor: Arc<SetOnce<GenerationId>>,
+    /// A successor's mesh, until it has all that it needs to begin.
+    pub preparing: Arc<Mutex<Option<u128>>>,
     has_failed: Arc<SetOnce<()>>,
 }
 
 impl Reporter {
     pub fn new(reports: mpsc::Sender<(GenerationId, Report)>) -> Self {
-        Self { reports, assignment: Arc::default(), preparing: Arc::default(), has_failed: Arc::default() }
+        let (assignment, predecessor, preparing, has_failed) = Default::default();
+        Self { reports, assignment, predecessor, preparing, has_failed }
     }
 
     pub async fn report(&self, report: Report) {
@@ -42,12 +45,21 @@ impl Reporter {
     }
 
     pub async fn report_readiness(&self, outcome: Result<(), Fault>) {
-        let Some((predecessor, mesh_id)) = self.preparing.lock().clone() else { return };
-        self.send(predecessor, Report::Ready(mesh_id, outcome)).await;
+        let Some((predecessor, mesh_id)) = self.predecessor.get().zip(*self.preparing.lock()) else { return };
+        self.send(predecessor.clone(), Report::Ready(mesh_id, outcome)).await;
+    }
+
+    /// Passes a `fault` on if it is a finding, whatever else has been reported, and whether or not the generation still runs.
+    pub async fn report_finding(&self, fault: &Fault) {
+        let generation = self.assignment.get().map(|it| &it.generation).or(self.predecessor.get());
+        if let Some(generation) = generation.filter(|_| fault.is_finding()) {
+            self.send(generation.clone(), Report::Found(fault.clone())).await;
+        }
     }
 
     /// Only the first is passed on. Cancel safe: a successor may wait here long for its start.
     pub async fn report_failure(&self, fault: Fault) {
+        self.report_finding(&fault).await;
         if self.has_failed.initialized() {
             return;
         }

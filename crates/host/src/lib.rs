@@ -166,6 +166,10 @@ pub async fn serve_until_notice(
                 Some(_) => _ = sender.send(&FromHost::AwaitsRepair, Bytes::new()).await,
                 None => {}
             }
+            let findings = last_work.lock().meet_leader(sender.protocol());
+            for (generation, finding) in findings {
+                let _ = sender.send(&FromHost::Report(generation, finding), Bytes::new()).await;
+            }
             let (reports, outbox) = mpsc::channel(OUTBOX_MESSAGES);
             let (roll_call, hello) = (
                 watch::Sender::new(Instant::now()),

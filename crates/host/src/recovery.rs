@@ -129,7 +129,7 @@ async fn call_the_roll(
     assignment: &Assignment,
     communicator: &Communicator,
 ) -> Result<(bool, Option<Pass>), Fault> {
-    if !assignment.placement.parallelism.has_whole_layers() {
+    if !assignment.calls_the_roll() {
         return Ok((false, None));
     }
     let answer = host.winding_up.lock().as_ref().and_then(|it| it.answer(assignment));
@@ -137,6 +137,11 @@ async fn call_the_roll(
     if let Some(verdict) = verdict.as_ref().filter(|_| assignment.rank == 0) {
         tracing::info!(job = %assignment.generation.job, "the pass goes on without {} of its hosts", verdict.out.len());
     }
-    let pass = host.winding_up.lock().as_mut().and_then(|it| it.obey(verdict.as_ref()));
+    let pass = host
+        .winding_up
+        .lock()
+        .as_mut()
+        .filter(|it| it.has_whole_layers())
+        .and_then(|it| it.obey(verdict.as_ref()));
     Ok((verdict.is_some_and(|it| !it.out.contains(&0)), pass))
 }

@@ -90,7 +90,8 @@ pub(super) async fn run(
 ) {
     tracing::debug!(target: "hand_over", stage = "prepares");
     let (reporter, (bequeath, bequeathed)) = (leader.reporter.clone(), oneshot::channel());
-    *reporter.preparing.lock() = Some((predecessor, mesh_id));
+    let _ = reporter.predecessor.set(predecessor);
+    *reporter.preparing.lock() = Some(mesh_id);
     let ready = reporter.clone();
     let inheritance = async move {
         ready.report_readiness(Ok(())).await;

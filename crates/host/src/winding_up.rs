@@ -1,7 +1,8 @@
 //! A generation that has been interrupted, and whose trainer goes on. A replica group does so until the next generation needs the
 //! rest of its lot. A pass on whole layers runs to its end without the hosts that are out, and the next generation waits for it.
 //!
-//! Invariant: from the interruption on, it writes no file and reports nothing. What goes wrong is the next generation's fault.
+//! Invariant: from the interruption on, it writes no file and reports nothing but findings. What else goes wrong is the next
+//! generation's fault.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use trimtab_protocol::{Assignment, Fault, Role};
 use trimtab_train::{Charge, OpenLot};
 
 use crate::faults::link_fault;
+use crate::leader_link::Reporter;
 use crate::roll_call::{Answer, Verdict};
 use crate::vitals::ComputeMeter;
 
@@ -44,7 +46,11 @@ impl LotControl {
     }
 
     /// Runs the trainer, and notes how that has ended.
-    pub async fn attend(self, training: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
+    pub async fn attend(
+        self,
+        training: impl Future<Output = Result<(), Fault>>,
+        reporter: Reporter,
+    ) -> Result<(), Fault> {
         struct Cancelled<'a>(&'a SetOnce<Option<Fault>>);
         impl Drop for Cancelled<'_> {
             fn drop(&mut self) {
@@ -52,7 +58,10 @@ impl LotControl {
             }
         }
         let _unless_it_ends = Cancelled(&self.outcome);
-        training.await.inspect_err(|fault| _ = self.outcome.set(Some(fault.clone())))
+        let Err(fault) = training.await else { return Ok(()) };
+        reporter.report_finding(&fault).await;
+        let _ = self.outcome.set(Some(fault.clone()));
+        Err(fault)
     }
 }
 
@@ -62,6 +71,8 @@ pub(super) struct WindingUp {
     pub role: Role,
     /// The ranks without which its pass goes on.
     out: BTreeSet<usize>,
+    /// See [`Assignment::findings`].
+    findings: u32,
     pub task: AbortOnDropHandle<()>,
     /// What later generations have loaded beside it.
     pub loaded: Vec<Charge>,
@@ -77,7 +88,14 @@ pub(super) fn own_group(role: &Role) -> impl Iterator<Item = &Peer> {
 impl WindingUp {
     pub fn begin(assignment: &Assignment, control: LotControl, task: AbortOnDropHandle<()>) -> Self {
         control.interruption.cancel();
-        Self { control, role: assignment.role.clone(), out: BTreeSet::new(), task, loaded: Vec::new() }
+        Self {
+            control,
+            role: assignment.role.clone(),
+            out: BTreeSet::new(),
+            findings: assignment.findings,
+            task,
+            loaded: Vec::new(),
+        }
     }
 
     pub fn has_whole_layers(&self) -> bool {
@@ -86,16 +104,21 @@ impl WindingUp {
 
     /// A group's lot counts only in a generation that has all of its hosts, and a pass only if it is of the next step.
     pub fn is_of_use_to(&self, next: &Assignment) -> bool {
-        let is_next_step = || self.control.open.step().is_none_or(|step| step == next.saved_step + 1);
-        match (self.has_whole_layers(), next.placement.parallelism.has_whole_layers()) {
-            (true, true) => is_next_step(),
-            (false, false) => own_group(&self.role).all(|host| next.members.contains(host)),
-            _ => false,
-        }
+        self.findings == next.findings
+            && match self.has_whole_layers() {
+                true => {
+                    self.control.open.step().is_none_or(|step| step == next.saved_step + 1)
+                        && next.calls_the_roll()
+                }
+                false => {
+                    !next.placement.parallelism.has_whole_layers()
+                        && own_group(&self.role).all(|host| next.members.contains(host))
+                }
+            }
     }
 
     pub fn answer(&self, next: &Assignment) -> Option<Answer> {
-        (self.control.open.is_open() && self.is_of_use_to(next)).then(|| Answer {
+        (self.has_whole_layers() && self.control.open.is_open() && self.is_of_use_to(next)).then(|| Answer {
             mesh_id: self.role.mesh_id,
             size: self.role.members.len(),
             rank: self.role.rank,

@@ -53,6 +53,16 @@ impl Context {
         if is_doubted { 1 } else { self.job.spec.checks.one_in }
     }
 
+    /// Whether another host has ever agreed with one of this host's units. That matters only if its work is kept.
+    pub fn was_ever_checked(&self) -> bool {
+        self.keeper.as_ref().is_none_or(|keeper| keeper.lots.is_checked())
+    }
+
+    /// Whether this host's work counts only once all of its samples have been checked.
+    pub fn is_on_probation(&self) -> bool {
+        self.checks.ranks_on_probation.contains(&self.rank)
+    }
+
     /// Whether a task of so many multiply-adds, for which other hosts wait, ends sooner on the thread that passes the
     /// messages than it could by way of a compute thread.
     pub fn is_brief(&self, macs: usize) -> bool {

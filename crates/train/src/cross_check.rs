@@ -6,7 +6,9 @@
 //!
 //! Invariants:
 //! - No host joins the step's all-reduce before it has settled every sample that was sent to it.
-//! - A ring is not mended when a host is out. The samples that it leaves unchecked are made up for in later passes.
+//! - A ring is not mended when a host is out. The samples that it leaves unchecked are made up for in later passes, and the pass
+//!   counts only if each of its hosts [has been checked](is_checked) all the same.
+//! - Both the host that has found a difference and the one whose unit it was have doubts from then on, even if no third decides.
 //! - A host verifies the weights that it used before its result counts against it, so a flipped bit in them is
 //!   reported as damaged memory and not as wrong arithmetic.
 
@@ -15,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use futures::future::{try_join, try_join_all, try_join4};
+use futures::future::{OptionFuture, try_join, try_join_all, try_join4};
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -43,12 +45,30 @@ type Header = Option<(Unit, Results)>;
 /// A layer, and an index in it.
 type ExpertName = (usize, u32);
 
-/// The ranks before and after this host in a span's ring, if it is in that.
-fn neighbours(context: &Context, span: usize) -> Option<[usize; 2]> {
+/// The ranks before and after a host in a span's ring, if it is in that.
+fn neighbours_of(context: &Context, span: usize, rank: usize) -> Option<[usize; 2]> {
     let mut ring = context.holders.spans[span].ranks.clone();
     ring.sort_unstable();
-    let place = ring.binary_search(&(context.rank as u32)).ok()?;
+    let place = ring.binary_search(&(rank as u32)).ok()?;
     Some([ring.len() - 1, 1].map(|ahead| ring[(place + ahead) % ring.len()] as usize))
+}
+
+fn neighbours(context: &Context, span: usize) -> Option<[usize; 2]> {
+    neighbours_of(context, span, context.rank)
+}
+
+/// The host that computes the samples of `rank` in a span again.
+pub(crate) fn checker(context: &Context, span: usize, rank: usize) -> Option<usize> {
+    neighbours_of(context, span, rank).map(|[_, next]| next)
+}
+
+/// Whether this host's units in a pass may count, once its samples are settled. A host that is always wrong, or one on probation
+/// that is wrong at all, would have been found out.
+pub(crate) fn is_checked(Batch { context, samplings, .. }: &Batch) -> bool {
+    match context.is_on_probation() {
+        true => !samplings.iter().any(|it| it.has_lost_one.load(Relaxed)),
+        false => context.was_ever_checked(),
+    }
 }
 
 /// The hosts that this one trades samples with.
@@ -103,8 +123,14 @@ async fn run_ring(
         ring.end(TO_SECOND)
     };
     let note_one_settled = move |(number, unit, size, taken_room)| async move {
-        if peers.unless_out(peers.receive(next, Address::SampleSettled { span, number }).await)?.is_some() {
-            batch.context.keeper.iter().for_each(|keeper| keeper.lots.note_checked(unit));
+        let was_checked = batch.context.was_ever_checked();
+        match peers.unless_out(peers.receive_value(next, Address::SampleSettled { span, number }).await)? {
+            Some(true) => batch.context.keeper.iter().for_each(|keeper| keeper.lots.note_checked(unit)),
+            Some(false) => batch.context.doubt_lots(),
+            None => batch.samplings[span].has_lost_one.store(true, Relaxed),
+        }
+        if !was_checked && batch.context.was_ever_checked() && !batch.context.is_on_probation() {
+            batch.dealing.iter().try_for_each(|dealing| dealing.report_checked())?;
         }
         batch.samplings[span].unsettled_bytes.send_modify(|bytes| *bytes -= size);
         drop(taken_room);
@@ -210,13 +236,13 @@ impl Ring<'_> {
             Ok((!parts.is_empty()).then_some(((number, parts), number + 1)))
         };
         let settle = move |(number, parts)| async move {
-            if let Some(disputed) =
-                self.review(SamplePiece { span: self.span, hop, number, piece: 0 }, parts, reviews).await?
-            {
-                self.send(self.begin(TO_THIRD), disputed).await?;
-            }
+            let disputed =
+                self.review(SamplePiece { span: self.span, hop, number, piece: 0 }, parts, reviews).await?;
+            let agrees = disputed.is_none();
+            OptionFuture::from(disputed.map(|it| self.send(self.begin(TO_THIRD), it))).await.transpose()?;
             if hop == TO_SECOND {
-                peers.send(self.previous, Address::SampleSettled { span: self.span, number }, Vec::new())?;
+                let address = Address::SampleSettled { span: self.span, number };
+                peers.send(self.previous, address, vec![encode(&agrees)])?;
             }
             Ok(())
         };

@@ -16,9 +16,9 @@ use crate::accounting::Accounts;
 use crate::batch::{Batch, Microbatch, Reader};
 use crate::charges::GivingWay;
 use crate::context::Context;
-use crate::dealing::{Dealing, Earlier};
+use crate::dealing::{Dealing, Earlier, LastWord};
 use crate::exec::Peers;
-use crate::lots::{Carried, Inherited, Lot, PassKey, Share, Survival, deliver, hand_in};
+use crate::lots::{Carried, Inherited, Lot, PassKey, Proof, Share, Survival, deliver, hand_in};
 use crate::replicas::{LoadedModel, PackedSum};
 use crate::routing::{lead_capacity, leeways};
 use crate::sampling::{Sampling, TakenSamples};
@@ -95,7 +95,7 @@ impl Trainer {
             lane_count(&context.job, &layout, &context.placement, group, counts)
         };
         let turns = schedule.microbatches_of[context.group()].len();
-        let kept_key = training.filter(|_| !self.checks_many(step));
+        let kept_key = training.filter(|&key| self.keeps_work(key, &schedule));
         let open = context
             .keeper
             .as_ref()
@@ -168,10 +168,15 @@ impl Trainer {
             None => outcome?,
         };
         if let (Some(survival), Some(dealing), Some(key)) = (survival, batch.dealing, kept_key) {
-            let handed_in = dealing.handed_in.get().expect("the pass is complete");
-            inherited.into_shares(handed_in).for_each(|stripe| self.keep_share(stripe));
+            let LastWord { handed_in, unchecked } = dealing.last_word.get().expect("the pass is complete");
+            let checked = cross_check::is_checked(batch).then_some(context.rank);
+            let proof = Proof { pass: batch.peers.pass(), unchecked: unchecked.clone(), checked };
+            inherited.into_shares(handed_in).for_each(|stripe| self.keep_share(stripe, proof.clone()));
             let (routes, replayed) = dealing.routes_and_replays();
-            self.keep_share(Share { key, accounts: accounts.clone(), sums, routes, replayed, stripe: None });
+            self.keep_share(
+                Share { key, accounts: accounts.clone(), sums, routes, replayed, stripe: None },
+                proof,
+            );
             if survival.is_wound_up() {
                 // A host that is put out meanwhile is not waited for.
                 return Err(select(pin!(survival.leave()), pin!(survival.follow())).await.factor_first().0);
@@ -180,8 +185,31 @@ impl Trainer {
         Ok((accounts, gradients))
     }
 
-    /// Whether far more units are checked than usual. Lots are then of no use, since a group that is cut off takes no samples.
-    pub(crate) fn checks_many(&self, step: u64) -> bool {
+    /// Whether earlier generations' work counts in `step`. It does not if the units of all hosts are in doubt, since any loss leaves
+    /// some unchecked.
+    pub(crate) fn takes_work(&self, step: u64) -> bool {
+        self.context.checks.confirm_step != Some(step)
+            && self.context.job.spec.checks.one_in >= PLANNED_ONE_IN_MIN
+    }
+
+    /// Whether this host keeps its work in a pass for later generations. A group that is cut off takes no samples, so it keeps
+    /// nothing that a host on probation has had a part in, if only by its counts.
+    fn keeps_work(&self, PassKey { step, capacity, .. }: PassKey, schedule: &Schedule) -> bool {
+        let (context, layout) = (&self.context, &self.layout);
+        let partitions =
+            |group: usize| schedule.microbatches_of[group].iter().map(|&it| layout.partition_of(it));
+        let has_a_part = |&rank: &usize| {
+            let mut theirs = partitions(context.holders.coordinates[rank].group);
+            capacity != u64::MAX
+                || context.holders.coordinates[rank].group == context.group()
+                || theirs.any(|it| partitions(context.group()).any(|own| own == it))
+        };
+        self.takes_work(step)
+            && (context.has_whole_layers() || !context.checks.ranks_on_probation.iter().any(has_a_part))
+    }
+
+    /// Whether far more units are checked than usual, which takes memory.
+    fn checks_many(&self, step: u64) -> bool {
         (0..self.context.placement.hosts.len())
             .any(|rank| self.context.checks_one_in(rank, step) < PLANNED_ONE_IN_MIN)
     }
@@ -283,7 +311,7 @@ impl Trainer {
         if let Some((survival, dealing)) = survival.zip(dealing) {
             tokio::select! {
                 biased;
-                _ = dealing.handed_in.wait() => {}
+                _ = dealing.last_word.wait() => {}
                 handed_in = hand_in(batch, dealing, &accounts, &sums) => {
                     handed_in?;
                     return Err(survival.note_left());
@@ -388,7 +416,7 @@ impl Trainer {
         let Some((survival, dealing)) = survival.zip(dealing) else { return Ok((gradients, of_share)) };
         tokio::select! {
             biased;
-            _ = dealing.handed_in.wait() => return Ok((gradients, of_share)),
+            _ = dealing.last_word.wait() => return Ok((gradients, of_share)),
             () = survival.wound_up() => drop(gradients),
         }
         if dealing.is_gone(context.rank) || of_share.is_empty() {

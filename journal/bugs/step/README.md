@@ -20,3 +20,6 @@
 | [Credits](credits-that-wait-for-each-other.md) | Gradient credits could deadlock a pass on whole layers. |
 | [A second standstill](a-probe-that-waited-for-a-second-standstill.md) | The probes for a dead link began 3 s late if some hosts had stirred. |
 | [LM4, LM4B, RP1, RP1b, RP2](lm4-rp1-rp2-memory-that-no-plan-had.md) | A job passed its memory limit with no fault. |
+| [Probation](probation-turned-survival-off.md) | One host on probation made every loss cost the step. |
+| [MA4](ma4-a-suspicion-cost-more-than-a-kill.md) | A pause of the only server discarded the step. |
+| [RP8, LM5](rp8-lm5-another-kind-of-plan.md) | One loss cost the step if the remaining hosts got another kind of plan. |

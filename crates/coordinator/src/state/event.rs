@@ -81,6 +81,8 @@ pub(crate) enum Event<'a> {
     Ended(&'a JobId, Option<&'a Generation>, Ending),
     /// The links that these faults complain of have been probed. The first was reported at this time.
     Investigated(&'a JobId, Vec<(HostId, Fault)>, Instant),
+    /// The driver has done all that followed from an ending.
+    DutiesDone(&'a JobId),
     DriverStopped(&'a JobId),
 
     // From probes and checkups.
@@ -210,6 +212,7 @@ impl State {
             Event::SuccessorPlanned(draft, preparations) => self.prepare_successor(draft, preparations),
             Event::Ended(job, generation, ending) => self.conclude(job, generation, ending),
             Event::Investigated(job, faults, began_at) => self.judge(job, &faults, began_at),
+            Event::DutiesDone(job) => self.acknowledge_findings(job),
             Event::DriverStopped(job) => self.driver_stopped(job),
 
             Event::Links(finding) => links::note(self, finding),

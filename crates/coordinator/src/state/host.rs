@@ -167,7 +167,7 @@ impl State {
         // Whoever is shown a new host may count on its vote.
         self.register.news += u64::from(is_new && !is_spot && self.register.has_quorum());
         if self.has_taken_over {
-            self.stop_earlier_work(&peer.id);
+            self.end_earlier_work(&peer.id);
         }
         self.order([Order::Announce, Order::Repair]);
     }
@@ -196,6 +196,7 @@ impl State {
             FromHost::Report(generation, Report::Ready(mesh_id, outcome)) => {
                 self.note_readiness(&generation.job, id, mesh_id, outcome)
             }
+            FromHost::Report(generation, Report::Found(fault)) => self.hear_of_finding(id, generation, fault),
             FromHost::Report(generation, _)
                 if !host.session.as_ref().is_some_and(|it| it.is_in(&generation)) => {}
             FromHost::Report(generation, Report::Vitals(vitals)) => {

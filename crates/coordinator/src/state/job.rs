@@ -18,6 +18,7 @@ use crate::state::health::JobHealth;
 use crate::state::jobs::blame::Suspicion;
 use crate::state::jobs::breaches::Breaches;
 use crate::state::jobs::disk_use::Stored;
+use crate::state::jobs::findings::Findings;
 use crate::state::jobs::following::Trail;
 use crate::state::jobs::full_disks::FullDisks;
 use crate::state::jobs::output::HeldOutput;
@@ -115,6 +116,11 @@ pub(crate) struct Live {
     /// Why its generations keep ending before they save a step.
     pub trouble: Option<String>,
     pub suspicion: Suspicion,
+    pub findings: Findings,
+    /// Whether the generation that saved its last step, or any since, has had whole layers, so that its hosts may be in a pass.
+    pub may_have_a_pass: bool,
+    /// Whether finished work has outlived a crash or a hang since its last saved step. That work may be the cause of the next.
+    pub has_kept_work_through_trouble: bool,
     pub suspects: Option<CachedSuspects>,
     pub breaches: Breaches,
     /// The newest step that the disks have proved to be committed.

@@ -69,6 +69,7 @@ fn orders_after(state: &mut State, event: Event<'_>) -> Vec<&'static str> {
         Order::Next(Duty::PublishRegister) => "publish",
         Order::Next(Duty::Investigate(..)) => "investigate",
         Order::Next(Duty::Fail(_)) => "fail",
+        Order::Tell(_, trimtab_protocol::Order::Noted(_)) => "noted",
         _ => "another",
     };
     state.handle(event).into_iter().map(name).collect()
@@ -104,6 +105,24 @@ fn a_wrong_result_is_fenced_off_and_published_before_the_next_generation() {
     let orders = orders_after_fault(state, Fault::WrongResult(host("b"), "an expert".into()));
     assert_eq!(orders, ["discard", "publish", "announce"]);
     assert!(state.register.quarantine().holds(&host("b")));
+}
+
+#[test]
+fn a_finding_outlasts_its_generation_and_is_noted_only_once_it_is_on_record() {
+    let (state, fault) = (&mut pool(), Fault::WrongResult(host("b"), "an expert".into()));
+    state.job(&job()).record.generation = 3;
+    let reporter = host("a");
+    let found = |number| {
+        let generation = trimtab_protocol::GenerationId { job: job(), number };
+        let report = trimtab_protocol::Report::Found(fault.clone());
+        Event::Heard(&reporter, trimtab_protocol::vitals::FromHost::Report(generation, report))
+    };
+    assert_eq!(orders_after(state, found(2)), ["announce"]);
+    let orders = orders_after(state, Event::Ended(&job(), None, Ending::Lost(vec![host("c")])));
+    assert_eq!(orders, ["discard", "publish", "announce"]);
+    assert_eq!(orders_after(state, Event::DutiesDone(&job())), ["noted"]);
+    assert_eq!(orders_after(state, found(3)), ["noted"]);
+    assert_eq!(state.register.quarantine().count(&host("b")), 1);
 }
 
 #[test]

@@ -237,6 +237,7 @@ impl Supervisor {
                     State::Idle { ticks_left: kept_for.div_duration_f64(self.ticks.period()).ceil() as u32 };
                 None
             }
+            FromJob::Report(id, finding @ Report::Found(_)) => Some((id, finding)),
             FromJob::Report(id, _) if self.working().is_none_or(|working| working.generation != id) => None,
             FromJob::Report(id, report) => Some((id, report)),
         }

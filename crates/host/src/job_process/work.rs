@@ -61,6 +61,12 @@ impl Host {
         Mesh::join(endpoint, &self.mesh_listener, id, rank, addresses.collect(), info.mesh_options())
     }
 
+    /// Its doubts stay, since a leader may die before all hosts have its order, and the next one would let the others keep their work.
+    fn discard_lots(&self) {
+        let lots = no_lots(&self.config).in_place_of(&self.lots.lock());
+        *self.lots.lock() = lots;
+    }
+
     /// Runs a trainer on the compute threads. A generation has stopped only when all of them have ended.
     pub async fn train<T: Send + 'static, Work: Future<Output = T> + Send + 'static>(
         &self,
@@ -95,6 +101,8 @@ struct Generations {
     current: Option<Work>,
     /// With the id of its mesh.
     successor: Option<(u128, Work)>,
+    /// Those of the latest assignment.
+    findings: Option<u32>,
 }
 
 impl Generations {
@@ -109,14 +117,21 @@ impl Generations {
                     .iter()
                     .filter(|it| !it.is_of_use_to(&assignment))
                     .for_each(|it| it.task.abort());
+                let has_stale_work =
+                    self.findings.replace(assignment.findings).is_some_and(|it| it != assignment.findings);
                 let work = match self.successor.take().filter(|(mesh_id, _)| *mesh_id == assignment.mesh_id) {
                     Some((_, successor)) => {
                         tracing::debug!(target: "hand_over", stage = "is started");
                         successor
                     }
-                    None => self.spawn(|leader, will| {
-                        generation::run(host, assignment.role.clone(), None, leader, will).boxed()
-                    }),
+                    None => {
+                        if has_stale_work {
+                            host.discard_lots();
+                        }
+                        self.spawn(|leader, will| {
+                            generation::run(host, assignment.role.clone(), None, leader, will).boxed()
+                        })
+                    }
                 };
                 self.current.insert(work).reporter.assignment.set(*assignment).ok()?;
             }
@@ -175,6 +190,7 @@ impl Generations {
             | Order::Adopt(..)
             | Order::CallStandbys
             | Order::Leave
+            | Order::Noted(_)
             | Order::Ready => {}
         }
         Some(())
@@ -206,9 +222,7 @@ impl Generations {
 
     fn stop(&mut self) -> impl Future<Output = FromJob> + use<> {
         *self.host.winding_up.lock() = None;
-        // A leader may die before all hosts have its order, and the next one would let the others keep their work.
-        let lots = no_lots(&self.host.config).in_place_of(&self.host.lots.lock());
-        *self.host.lots.lock() = lots;
+        self.host.discard_lots();
         self.end_all()
     }
 
@@ -266,7 +280,8 @@ pub(super) async fn serve(config: JobConfig, Channels { mut inbox, mut calls, ou
         threads,
     });
     let (reports, mut reported) = mpsc::channel(OUTBOX_MESSAGES);
-    let mut generations = Generations { host: host.clone(), reports, current: None, successor: None };
+    let mut generations =
+        Generations { host: host.clone(), reports, current: None, successor: None, findings: None };
     // The answers that the host is waiting for.
     let mut answers = tokio::task::JoinSet::new();
     loop {

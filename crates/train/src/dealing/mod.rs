@@ -78,8 +78,8 @@ pub(crate) struct Dealing {
     open: OpenLot,
     /// The ranks that are out, or are leaving.
     gone: watch::Receiver<BTreeSet<usize>>,
-    /// Once the pass is complete, those of them whose heirs' stripes count.
-    pub handed_in: SetOnce<Vec<usize>>,
+    /// Set once the pass is complete.
+    pub last_word: SetOnce<LastWord>,
     spans: Vec<Span>,
     credits: Credits,
     standing: Arc<Mutex<Standing>>,
@@ -89,6 +89,14 @@ pub(crate) struct Dealing {
     unstarted: Mutex<Option<mpsc::UnboundedReceiver<Arc<Visit>>>>,
     /// By rank.
     requests_sent: Mutex<BTreeMap<usize, usize>>,
+}
+
+/// What the steward has said of a complete pass.
+pub(crate) struct LastWord {
+    /// The ranks that have left, and whose heirs' stripes count.
+    pub handed_in: Vec<usize>,
+    /// Those that had yet to be checked.
+    pub unchecked: Vec<usize>,
 }
 
 struct Span {
@@ -161,7 +169,7 @@ impl Dealing {
             steward,
             gone: open.watch_gone(),
             open,
-            handed_in: SetOnce::new(),
+            last_word: SetOnce::new(),
             spans,
             credits: Credits::default(),
             peers,
@@ -233,11 +241,11 @@ impl Dealing {
     }
 
     /// Takes in the steward's last word, which may be the first that this host hears of those who are `out`.
-    fn complete(&self, out: &[usize], handed_in: Vec<usize>) {
+    fn complete(&self, out: &[usize], word: LastWord) {
         if !out.is_empty() {
             self.open.leave_out(out);
         }
-        let _ = self.handed_in.set(handed_in);
+        let _ = self.last_word.set(word);
         (0..self.spans.len()).for_each(|span| self.close(span));
         // What is left was taken from a host that is out, and will get no grant.
         self.take_no_more();
@@ -344,7 +352,13 @@ impl Dealing {
         state.workload.take((span, run.number as usize), self.size(batch, span, run.microbatch));
         state.visits.insert(visit.key(), visit);
         self.promise_memory(batch, state);
-        self.report(Report::Taken { run, span, is_repeat })
+        let is_trusted = batch.context.was_ever_checked() && !batch.context.is_on_probation();
+        self.report(Report::Taken { run, span, is_repeat, is_trusted })
+    }
+
+    /// Tells the steward that this host's work in the pass needs no further check.
+    pub fn report_checked(&self) -> Result<(), TrainError> {
+        self.report(Report::Checked)
     }
 
     /// Has the steward keep what the routing of other microbatches needs.

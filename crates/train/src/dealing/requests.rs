@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::offers::Offer;
 use super::steward::Report;
-use super::{Dealing, STEWARD};
+use super::{Dealing, LastWord, STEWARD};
 use crate::TrainError;
 use crate::batch::Batch;
 use crate::error::garbled;
@@ -43,6 +43,8 @@ pub(super) enum Request {
     Complete {
         out: Vec<usize>,
         handed_in: Vec<usize>,
+        /// The hosts whose samples have yet to be checked before any of those sums count.
+        unchecked: Vec<usize>,
     },
 }
 
@@ -91,8 +93,8 @@ impl Dealing {
                 (Request::HasAll { span }, _) if span < self.spans.len() => self.close(span),
                 (Request::Used { span }, _) if span < self.spans.len() => self.return_credit(span, from),
                 (Request::Leaving { ranks }, _) => self.open.note_leavers(&ranks),
-                (Request::Complete { out, handed_in }, _) => {
-                    self.complete(&out, handed_in);
+                (Request::Complete { out, handed_in, unchecked }, _) => {
+                    self.complete(&out, LastWord { handed_in, unchecked });
                     self.open.note_complete();
                     return Ok(true);
                 }

@@ -2,9 +2,10 @@
 //!
 //! Invariants:
 //! - It tells a host that the pass is complete only if it counts that host's sums.
+//! - A host's results are in the sums of all layers. So the pass ends if one that has taken work can no longer be checked.
 //! - Every host that it names as a leaver is out before the pass is complete, so no notice disturbs a step that is being saved.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -17,6 +18,8 @@ use super::ledger::{Ledger, Run};
 use super::requests::Request;
 use super::{Dealing, Entry};
 use crate::batch::Batch;
+use crate::context::Context;
+use crate::cross_check::checker;
 use crate::error::garbled;
 use crate::exec::{Address, Place, encode};
 use crate::{Notices, OUT_ONE_IN_MAX, TrainError};
@@ -26,6 +29,8 @@ pub(crate) const STEWARD: usize = 0;
 
 pub(super) struct Steward {
     ledger: Mutex<Ledger>,
+    /// The ranks that have taken work and have yet to be checked, each with the spans of that work.
+    unchecked: Mutex<BTreeMap<usize, BTreeSet<usize>>>,
     changed: Notify,
 }
 
@@ -37,7 +42,11 @@ pub(super) enum Report {
         run: Run,
         span: usize,
         is_repeat: bool,
+        /// Whether its results count without a further check.
+        is_trusted: bool,
     },
+    /// They do now.
+    Checked,
     Ended {
         run: Run,
         span: usize,
@@ -64,7 +73,7 @@ fn leave_out(ledger: &mut Ledger, peer: usize, heirs: Option<Vec<usize>>) -> Res
 
 impl Steward {
     pub fn new(ledger: Ledger) -> Self {
-        Self { ledger: Mutex::new(ledger), changed: Notify::new() }
+        Self { ledger: Mutex::new(ledger), unchecked: Mutex::default(), changed: Notify::new() }
     }
 
     pub fn replays(&self) -> usize {
@@ -78,13 +87,20 @@ impl Steward {
         }
         self.changed.notify_one();
         match report {
-            Report::Taken { run: run @ Run { number, microbatch }, span, is_repeat } => {
+            Report::Taken { run: run @ Run { number, microbatch }, span, is_repeat, is_trusted } => {
+                if !is_trusted {
+                    self.unchecked.lock().entry(from).or_default().insert(span);
+                }
                 let layers = dealing.spans.get(span).ok_or_else(|| garbled(from))?.layers.clone();
                 let (grant, at) =
                     (ledger.grant(run, span, from, is_repeat), |layer| Place { microbatch, layer });
                 peers.of_run(number).send(from, Address::Grant(at(layers.start)), vec![encode(&grant)])?;
                 let mut places = layers.map(at).filter(|_| grant.is_some());
                 places.try_for_each(|at| dealing.book.note_holder(peers, at, (from, number)))
+            }
+            Report::Checked => {
+                self.unchecked.lock().remove(&from);
+                Ok(())
             }
             Report::Ended { run, span, is_whole } => {
                 ledger.end(run, span, from, is_whole);
@@ -102,6 +118,14 @@ impl Steward {
         }
     }
 
+    /// One of the ranks that are `out`, if some host's work cannot be checked without it.
+    fn missed_for_checks(&self, context: &Context, out: &BTreeSet<usize>) -> Option<usize> {
+        let unchecked = self.unchecked.lock();
+        let work = unchecked.iter().flat_map(|(&rank, spans)| spans.iter().map(move |&span| (rank, span)));
+        let mut needed = work.flat_map(|(rank, span)| checker(context, span, rank).into_iter().chain([rank]));
+        needed.find(|rank| out.contains(rank))
+    }
+
     /// Lets the hosts with `notices` hand in their shares. If the pass cannot outlive them, it has their whole notice or ends at once.
     fn let_leave(&self, dealing: &Dealing, batch: &Batch, notices: &Notices) -> Result<(), TrainError> {
         let (gone, hosts) = (dealing.gone.borrow().clone(), batch.context.placement.hosts.len());
@@ -109,7 +133,12 @@ impl Steward {
         let is_meant = notices.step.is_none_or(|step| step == batch.step);
         let Some(&peer) = ranks.first().filter(|_| is_meant) else { return Ok(()) };
         let without = BTreeSet::from_iter(gone.union(&notices.ranks).copied());
+        let checks =
+            |span, &rank: &usize| checker(batch.context, span, rank).is_some_and(|it| without.contains(&it));
+        let mut on_probation =
+            batch.context.checks.ranks_on_probation.iter().filter(|it| !without.contains(it));
         let outlives_them = !without.contains(&STEWARD)
+            && !on_probation.any(|rank| (0..dealing.spans.len()).any(|span| checks(span, rank)))
             && OUT_ONE_IN_MAX * without.len() <= hosts
             && dealing.spans.iter().all(|span| span.replicas.iter().any(|it| !without.contains(&it.rank)));
         if !outlives_them {
@@ -146,12 +175,23 @@ impl Steward {
                 for peer in Vec::from_iter(out.borrow_and_update().difference(ledger.out()).copied()) {
                     leave_out(ledger, peer, None)?;
                 }
+                if let Some(peer) = Some(ledger.out())
+                    .filter(|it| !it.is_empty())
+                    .and_then(|it| self.missed_for_checks(batch.context, it))
+                {
+                    tracing::info!(
+                        step = batch.step,
+                        "the pass ends, since a host's work can no longer be checked"
+                    );
+                    return Err(MeshError { peer, kind: MeshErrorKind::Closed }.into());
+                }
                 // A host that leaves would take its share along.
                 if ledger.is_complete() && dealing.gone.borrow().is_subset(ledger.out()) {
                     tracing::debug!(step = batch.step, replays = ledger.replays(), "the pass is complete");
                     let word = Request::Complete {
                         out: ledger.out().iter().copied().collect(),
                         handed_in: ledger.handed_in(),
+                        unchecked: self.unchecked.lock().keys().copied().collect(),
                     };
                     let mut counted = hosts.filter(|rank| !ledger.out().contains(rank));
                     return counted.try_for_each(|rank| dealing.request(rank, &word));

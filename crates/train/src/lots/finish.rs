@@ -47,8 +47,9 @@ impl Trainer {
         shares.0.iter().for_each(|it| done.extend(&it.label.units));
         let lacking = done.lacking(context.model(), microbatches);
         let router = shares.0.iter().find(|it| it.label.has_routes);
-        let can_run_again = router.is_some() && done.suit_the_spans(&context.holders);
-        if self.checks_many(key.step) || lacking > 0 && !can_run_again {
+        let can_run_again =
+            context.has_whole_layers() && router.is_some() && done.suit_the_spans(&context.holders);
+        if !self.takes_work(key.step) || lacking > 0 && !can_run_again {
             context.keeper.iter().for_each(|keeper| keeper.lots.forget_shares_of(key));
             return Ok(None);
         }
@@ -64,6 +65,7 @@ impl Trainer {
             None => self.no_pass().await?,
         };
         self.carried_microbatches = microbatches.saturating_sub(lacking + replayed);
+        self.is_dealt = true;
         self.add_shares(&shares, accounts, gradients).await.map(Some)
     }
 

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::dealing::Dealing;
 use crate::error::garbled;
 use crate::exec::{Address, decode, encode};
 use crate::replicas::PackedSum;
-use crate::{Charge, TrainError};
+use crate::{Charge, TrainError, cross_check};
 
 /// The median pair of hosts carries about a quarter of what one host's link does.
 const HEIRS_MAX: usize = 4;
@@ -100,6 +100,13 @@ pub(crate) async fn hand_in(
     sums: &[Vec<PackedSum>],
 ) -> Result<(), TrainError> {
     let Batch { context, peers, lot, .. } = batch;
+    // Its samples would go with it.
+    if context.is_on_probation() || !context.was_ever_checked() {
+        join_all(batch.samplings.iter().map(|it| it.settled())).await;
+        if cross_check::is_checked(batch) {
+            dealing.report_checked()?;
+        }
+    }
     // Late layers hold the fewest microbatches, and so have the most memory.
     let line = context.placement.parallelism.groups[0].iter().rev().map(|&rank| rank as usize);
     let staying = Vec::from_iter(line.filter(|&rank| !dealing.is_gone(rank)));

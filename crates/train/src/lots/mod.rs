@@ -9,6 +9,7 @@
 //! - A lot counts whole or not at all, and no two lots that count share a microbatch.
 //! - One group adopts all parts of a lot that counts, and its own lots then include that one. So a host keeps no more after many
 //!   losses than after one.
+//! - No work counts that is older than any host's sign of wrong arithmetic, even on a host that was away when the others heard of it.
 //! - Parts go through the step's token accounting like any other work.
 
 mod carried;
@@ -38,7 +39,7 @@ pub(crate) use offers::Offers;
 pub(crate) use open::Lot;
 pub use open::OpenLot;
 pub(crate) use retries::Retries;
-pub(crate) use share::{Share, Shares};
+pub(crate) use share::{Proof, Share, Shares};
 pub(crate) use survival::Survival;
 pub use survival::{Notices, OUT_ONE_IN_MAX};
 
@@ -72,6 +73,8 @@ struct Kept {
     excess_rows: f64,
     /// Whether this host has seen a sign of wrong arithmetic, on any host, since the last generation began.
     has_doubts: bool,
+    /// How often the job's work has been discarded for such signs. A host that was away then has a lower count.
+    discards: u64,
 }
 
 /// What a trainer needs to keep its lots.
@@ -119,9 +122,9 @@ impl Lots {
 
     /// Takes over any sign of wrong arithmetic that `earlier` lots have had, and how far they had come.
     pub fn in_place_of(self, earlier: &Self) -> Self {
-        let Kept { has_doubts, step_begun, .. } = *earlier.0.lock();
+        let Kept { has_doubts, discards, step_begun, .. } = *earlier.0.lock();
         let mut kept = self.0.lock();
-        (kept.has_doubts, kept.step_begun) = (has_doubts, step_begun);
+        (kept.has_doubts, kept.discards, kept.step_begun) = (has_doubts, discards, step_begun);
         drop(kept);
         self
     }
@@ -159,6 +162,10 @@ impl Lots {
     /// Keeps the next generation from using any host's lots.
     pub(crate) fn doubt(&self) {
         self.0.lock().has_doubts = true;
+    }
+
+    pub(crate) fn is_checked(&self) -> bool {
+        self.0.lock().is_checked
     }
 
     pub(crate) fn note_checked(&self, unit: Unit) {

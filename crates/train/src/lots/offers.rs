@@ -1,4 +1,4 @@
-//! Which lots of earlier generations a generation counts in place of computing their microbatches.
+//! Which lots and shares of earlier generations a generation counts in place of computing their microbatches.
 //!
 //! Invariant: all hosts see the same labels, and so choose the same lots.
 
@@ -11,19 +11,22 @@ use trimtab_job::placement::{Done, Schedule};
 use trimtab_net::collectives::Communicator;
 
 use super::part::{Loads, LotId, add_loads};
-use super::{Author, Carried, Keeper, Label, Part, PassKey, Retries};
+use super::share::{self, Held};
+use super::{Author, Carried, Keeper, Label, Part, PassKey, Retries, Shares};
 use crate::TrainError;
 use crate::context::Context;
 use crate::exec::{decode, encode};
 use crate::routing::Speculation;
 
 /// What one host has when a generation begins.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Offer {
     author: Author,
     labels: Vec<Label>,
-    has_doubts: bool,
+    shares: Vec<share::Label>,
     retries: Vec<(u64, u32)>,
+    has_doubts: bool,
+    discards: u64,
     step_begun: u64,
 }
 
@@ -56,32 +59,42 @@ impl Whole {
 }
 
 impl Offers {
-    /// All hosts call it together. Each forgets its parts of the lots that are not whole.
-    pub async fn agree(keeper: &Keeper, communicator: &Communicator) -> Result<Self, TrainError> {
-        let (author, retries) = (keeper.author(communicator.rank()), keeper.lots.offered_retries());
-        let (mut own, offer) = {
+    /// All hosts call it together. Each forgets its parts of the lots that are not whole, and its shares that do not count.
+    pub async fn agree(keeper: &Keeper, communicator: &Communicator) -> Result<(Self, Shares), TrainError> {
+        let author = keeper.author(communicator.rank());
+        let (mut own, held, offer) = {
             let kept = keeper.lots.0.lock();
             // Samples stop when a group is cut off, so a host that is always wrong might not have been found out.
             let own = if kept.is_checked { kept.parts.clone() } else { Vec::new() };
-            let labels = own.iter().map(|part| part.label.clone()).collect();
-            (own, Offer { author, labels, has_doubts: kept.has_doubts, retries, step_begun: kept.step_begun })
+            let offer = Offer {
+                author,
+                labels: own.iter().map(|part| part.label.clone()).collect(),
+                shares: kept.shares.iter().map(Held::label).collect(),
+                retries: kept.retries.iter().map(|it| (it.step, it.attempt())).collect(),
+                has_doubts: kept.has_doubts,
+                discards: kept.discards,
+                step_begun: kept.step_begun,
+            };
+            (own, kept.shares.clone(), offer)
         };
         let offers = communicator.all_gather(encode(&offer)).await?;
         let offers = offers.iter().enumerate().map(|(rank, offer)| decode(rank, offer));
-        let offers: Vec<Offer> = offers.collect::<Result<_, _>>()?;
+        let mut offers: Vec<Offer> = offers.collect::<Result<_, _>>()?;
+        let discards = discard_doubted(&mut offers);
+        let retries = Vec::from_iter(offers.iter_mut().map(|offer| std::mem::take(&mut offer.retries)));
+        Retries::agree(&keeper.lots, communicator, &retries).await?;
+        let labels = offers.iter_mut().map(|offer| std::mem::take(&mut offer.shares)).collect();
+        let shares = Shares::among(labels, &held, keeper, communicator.rank());
         let authors = offers.iter().map(|offer| offer.author).collect();
         let step_begun = offers.iter().map(|offer| offer.step_begun).max().unwrap_or(0);
-        let is_doubted = offers.iter().any(|offer| offer.has_doubts);
-        let retries = offers.iter().filter(|_| !is_doubted).map(|offer| offer.retries.clone());
-        Retries::agree(&keeper.lots, communicator, &Vec::from_iter(retries)).await?;
         let whole = whole_lots(offers);
         let is_among = |part: &Part, lots: &[Whole]| lots.iter().any(|it| it.label().lot == part.label.lot);
         own.retain(|part| is_among(part, &whole));
         let kept = &mut *keeper.lots.0.lock();
-        (kept.parts, kept.has_doubts) = (own.clone(), false);
+        (kept.parts, kept.has_doubts, kept.discards) = (own.clone(), false, discards);
         let lots = choose(whole);
         own.retain(|part| is_among(part, &lots));
-        Ok(Self { lots, own, authors, step_begun })
+        Ok((Self { lots, own, authors, step_begun }, shares))
     }
 
     pub(super) fn retain(&mut self, is_kept: impl Fn(PassKey) -> bool) {
@@ -133,11 +146,17 @@ impl Offers {
     }
 }
 
+/// Takes out all work that is older than some host's doubts, and returns the count of such discards.
+fn discard_doubted(offers: &mut [Offer]) -> u64 {
+    let discards = offers.iter().map(|it| it.discards + u64::from(it.has_doubts)).max().unwrap_or(0);
+    for offer in offers.iter_mut().filter(|it| it.discards < discards) {
+        (offer.labels, offer.shares, offer.retries) = Default::default();
+    }
+    discards
+}
+
 /// Given the offers by rank.
 fn whole_lots(offers: Vec<Offer>) -> Vec<Whole> {
-    if offers.iter().any(|offer| offer.has_doubts) {
-        return Vec::new();
-    }
     let mut lots = BTreeMap::<LotId, BTreeMap<usize, (usize, Label)>>::new();
     for (rank, Offer { author, labels, .. }) in offers.into_iter().enumerate() {
         for label in labels {
@@ -192,16 +211,11 @@ mod tests {
         }
     }
 
-    fn chosen(labels: &[Label], has_doubts: bool) -> Vec<u128> {
-        let offer = |labels, has_doubts| Offer {
-            author: (0, 0),
-            labels,
-            has_doubts,
-            retries: Vec::new(),
-            step_begun: 0,
-        };
-        let offers = labels.iter().map(|label| offer(vec![label.clone()], false));
-        let offers = offers.chain([offer(Vec::new(), has_doubts)]).collect();
+    /// A further host has had doubts so often, and may have them now.
+    fn chosen(labels: &[Label], discards: u64, has_doubts: bool) -> Vec<u128> {
+        let offers = labels.iter().map(|label| Offer { labels: vec![label.clone()], ..Offer::default() });
+        let mut offers = Vec::from_iter(offers.chain([Offer { discards, has_doubts, ..Offer::default() }]));
+        discard_doubted(&mut offers);
         choose(whole_lots(offers)).iter().map(|lot| lot.label().lot.generation).collect()
     }
 
@@ -215,7 +229,7 @@ mod tests {
             &[label((5, 0), &[3], &[]), label((5, 1), &[3], &[]), label((5, 0), &[3], &[])],
         ]
         .concat();
-        assert_eq!(chosen(&labels, false), [1, 5]);
-        assert_eq!(chosen(&labels, true), [0; 0]);
+        assert_eq!(chosen(&labels, 0, false), [1, 5]);
+        assert_eq!([chosen(&labels, 0, true), chosen(&labels, 1, false)], [[0; 0]; 2]);
     }
 }

@@ -34,7 +34,7 @@ impl Retries {
         self.shifts.len() as u32
     }
 
-    /// All hosts call it together, given what each has [offered](Lots::offered_retries), by rank. Each then has the longest of every step.
+    /// All hosts call it together, given by rank the steps that each has retries of, with their next attempts. Each then has the longest of every step.
     pub(super) async fn agree(
         lots: &Lots,
         communicator: &Communicator,
@@ -58,19 +58,13 @@ impl Retries {
     }
 }
 
-impl Lots {
-    /// The steps that it has retries of, each with its next attempt.
-    pub(super) fn offered_retries(&self) -> Vec<(u64, u32)> {
-        self.0.lock().retries.iter().map(|it| (it.step, it.attempt())).collect()
-    }
-}
-
 impl Trainer {
     /// Gives the next step the scales of its newest attempt in any generation.
     pub(crate) async fn resume_attempts(&mut self) -> Result<Retries, TrainError> {
         let PassKey { step, controllers, .. } = self.pass_key(0, 0);
+        let is_trusted = self.context.checks.confirm_step != Some(step);
         let is_it = |it: &Retries| (it.step, it.controllers) == (step, controllers);
-        let Some(retries) = self.retries.extract_if(.., |it| is_it(it)).next() else {
+        let Some(retries) = self.retries.extract_if(.., |it| is_it(it)).next().filter(|_| is_trusted) else {
             return Ok(Retries { step, controllers, shifts: Vec::new(), refinements: 0, recomputed: None });
         };
         tracing::debug!(step, attempt = retries.attempt(), "going on with a later attempt");

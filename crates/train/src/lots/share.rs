@@ -3,22 +3,22 @@
 //! Invariants:
 //! - A share counts whole or not at all. Its accounts have exactly what the units in its lists have counted.
 //! - Shares count together only if one generation has made or counted them all, and if no unit is in two of them.
+//! - A host's results are in the sums of all layers. So no share of a pass counts unless every host that took part has been checked.
 //! - All hosts see the same labels, and so count the same shares.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trimtab_net::collectives::Communicator;
 
 use super::heirs::Stripe;
 use super::{Keeper, Lots, PassKey};
 use crate::accounting::Accounts;
 use crate::dealing::{Routes, Units};
-use crate::exec::{Spent, decode, encode};
+use crate::exec::Spent;
 use crate::replicas::PackedSum;
 use crate::routing::Speculation;
-use crate::{Charge, TrainError, Trainer};
+use crate::{Charge, Trainer};
 
 /// All that one host has added to a step in one pass.
 pub(crate) struct Share {
@@ -35,6 +35,17 @@ pub(crate) struct Share {
     pub stripe: Option<Stripe>,
 }
 
+/// What a share says of the checks of its pass.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Proof {
+    /// Its number in its generation.
+    pub pass: u64,
+    /// The ranks that had yet to be checked when the pass was complete. It is empty once the share has counted.
+    pub unchecked: Vec<usize>,
+    /// The rank of its own host, if that has been checked since.
+    pub checked: Option<usize>,
+}
+
 /// A share on its host.
 #[derive(Clone)]
 pub(super) struct Held {
@@ -45,6 +56,7 @@ pub(super) struct Held {
     /// The one that has made it, and those that have counted it since.
     generations: Vec<u128>,
     _memory: Arc<Charge>,
+    proof: Proof,
 }
 
 /// What a host tells the others about a share.
@@ -59,6 +71,7 @@ pub(super) struct Label {
     stripe: Option<Stripe>,
     speculation: Speculation,
     generations: Vec<u128>,
+    proof: Proof,
 }
 
 /// A share that counts.
@@ -76,7 +89,7 @@ pub(crate) struct Shares(pub(super) Vec<Counted>);
 
 impl Trainer {
     /// Call it at the end of a training pass on whole layers, once the weights have passed their check.
-    pub(crate) fn keep_share(&self, share: Share) {
+    pub(crate) fn keep_share(&self, share: Share, proof: Proof) {
         let Some(Keeper { lots, generation, .. }) = &self.context.keeper else { return };
         let bytes = PackedSum::total_bytes(share.sums.iter().flatten())
             + share.routes.as_ref().map_or(0, Routes::bytes);
@@ -89,6 +102,7 @@ impl Trainer {
             speculation: self.speculation,
             generations: vec![*generation],
             _memory: memory,
+            proof,
         });
     }
 }
@@ -132,7 +146,7 @@ impl Lots {
 }
 
 impl Held {
-    fn label(&self) -> Label {
+    pub fn label(&self) -> Label {
         let Share { key, accounts, sums, routes, replayed, stripe } = &*self.share;
         Label {
             key: *key,
@@ -143,35 +157,30 @@ impl Held {
             stripe: *stripe,
             speculation: self.speculation,
             generations: self.generations.clone(),
+            proof: self.proof.clone(),
         }
     }
 }
 
 impl Shares {
-    /// All hosts of a generation on whole layers call it together. Each forgets its shares that do not count.
-    pub async fn agree(keeper: &Keeper, communicator: &Communicator) -> Result<Self, TrainError> {
-        let (own, has_doubts) = {
-            let kept = keeper.lots.0.lock();
-            (kept.shares.clone(), kept.has_doubts)
-        };
-        let offer = (Vec::from_iter(own.iter().map(Held::label)), has_doubts);
-        let (mut offered, mut is_doubted) = (Vec::new(), false);
-        for (rank, offer) in communicator.all_gather(encode(&offer)).await?.iter().enumerate() {
-            let (labels, has_doubts): (Vec<Label>, bool) = decode(rank, offer)?;
-            is_doubted |= has_doubts;
+    /// Those that count among the `labels` of each rank. This host's are of `own`, and it forgets the rest.
+    pub(super) fn among(labels: Vec<Vec<Label>>, own: &[Held], keeper: &Keeper, own_rank: usize) -> Self {
+        let mut offered = Vec::new();
+        for (rank, labels) in labels.into_iter().enumerate() {
             offered.extend(labels.into_iter().enumerate().map(|(place, label)| Counted {
                 rank,
                 label,
-                held: (rank == communicator.rank()).then(|| own[place].clone()),
+                held: (rank == own_rank).then(|| own[place].clone()),
             }));
         }
-        let mut counted = if is_doubted { Vec::new() } else { choose(offered) };
+        let mut counted = choose(offered);
         let still_own = counted.iter_mut().filter_map(|it| it.held.as_mut()).map(|held| {
             held.generations.push(keeper.generation);
+            held.proof.unchecked.clear();
             held.clone()
         });
         keeper.lots.0.lock().shares = still_own.collect();
-        Ok(Self(counted))
+        Self(counted)
     }
 
     pub fn has(&self, key: PassKey) -> bool {
@@ -186,6 +195,11 @@ impl Shares {
 
 /// Of each pass's shares, those that have the most units among all that one generation has made or counted.
 fn choose(mut offered: Vec<Counted>) -> Vec<Counted> {
+    let host = |Label { generations, proof, .. }: &Label, rank| (generations[0], proof.pass, rank);
+    let checked =
+        BTreeSet::from_iter(offered.iter().filter_map(|it| Some(host(&it.label, it.label.proof.checked?))));
+    offered
+        .retain(|it| it.label.proof.unchecked.iter().all(|&rank| checked.contains(&host(&it.label, rank))));
     let mut chosen = Vec::new();
     while let Some(key) = offered.first().map(|it| it.label.key) {
         let mut of_pass = Vec::from_iter(offered.extract_if(.., |it| it.label.key == key));
@@ -218,8 +232,22 @@ mod tests {
             stripe: None,
             speculation: Speculation::default(),
             generations: generations.to_vec(),
+            proof: Proof::default(),
         };
         Counted { rank, label, held: None }
+    }
+
+    #[test]
+    fn no_share_of_a_pass_counts_until_all_of_its_hosts_have_been_checked() {
+        let chosen = |checked: [Option<usize>; 2]| {
+            let with_proof = |(rank, checked)| {
+                let mut share = share(rank, 5, &[1], &[rank as u32]);
+                share.label.proof = Proof { pass: 3, unchecked: vec![1], checked };
+                share
+            };
+            choose(checked.into_iter().enumerate().map(with_proof).collect()).len()
+        };
+        assert_eq!([[Some(0), Some(1)], [Some(0), None]].map(chosen), [2, 0]);
     }
 
     #[test]

@@ -9,7 +9,7 @@ pub(crate) mod token_chunk;
 mod verdict;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -100,6 +100,8 @@ pub(crate) struct Sampling {
     taken: mpsc::UnboundedSender<Taken>,
     pub unsettled_bytes: watch::Sender<usize>,
     unsettled_bytes_max: usize,
+    /// Whether a sample's checker was out before it had answered.
+    pub has_lost_one: AtomicBool,
 }
 
 /// The other end of [`Sampling`]. What waits in it is bounded by [`Sampling::wait_for_room`].
@@ -112,6 +114,8 @@ impl Sampling {
         let sampler = checked.map(|(step, pass)| {
             let held = context.holders.held_by(*rank).filter(|(layer, _)| span.layers.contains(layer));
             let owed = context.keeper.as_ref().map(|keeper| keeper.lots.owed_samples());
+            // A newcomer's first units need not be in its generation's first pass.
+            let pass = if context.was_ever_checked() { pass } else { 1 };
             Sampler::new(checks, context.checks_one_in(*rank, step), pass, held.collect())
                 .owing(owed.unwrap_or_default())
         });
@@ -124,6 +128,7 @@ impl Sampling {
             taken,
             unsettled_bytes: watch::Sender::new(0),
             unsettled_bytes_max: unsettled_bytes_max(context.model()),
+            has_lost_one: AtomicBool::new(false),
         };
         (Arc::new(sampling), TakenSamples(receiver))
     }
@@ -180,6 +185,11 @@ impl Sampling {
     /// Call it before each microbatch.
     pub async fn wait_for_room(&self) {
         drop(self.unsettled_bytes.subscribe().wait_for(|&bytes| bytes <= self.unsettled_bytes_max).await);
+    }
+
+    /// Completes when every sample so far has been checked or lost.
+    pub async fn settled(&self) {
+        drop(self.unsettled_bytes.subscribe().wait_for(|&bytes| bytes == 0).await);
     }
 
     /// Call it when this host has computed all of its units.

@@ -92,6 +92,8 @@ struct Recording {
     sent_bytes: usize,
     /// Of all that has been recorded.
     checksum: crc32fast::Hasher,
+    /// Whether its last call has given up the hidden states, which other hosts may use even if no gradient ever comes back.
+    has_passed_on: bool,
 }
 
 impl Recording {
@@ -136,7 +138,15 @@ impl CheckedPass {
         let recording = sampling.picks_token_chunk().then(|| {
             let (sampling, (unsent, sent_bytes, checksum)) = (sampling.clone(), Default::default());
             let number = sampling.recordings.fetch_add(1, Relaxed);
-            let mut recording = Recording { sampling, number, first_token, unsent, sent_bytes, checksum };
+            let mut recording = Recording {
+                sampling,
+                number,
+                first_token,
+                unsent,
+                sent_bytes,
+                checksum,
+                has_passed_on: false,
+            };
             let PassOptions { unit, step, recompute, target_share, .. } = options;
             recording.append(&Beginning { examples: examples.clone(), unit, step, recompute, target_share });
             recording
@@ -170,7 +180,7 @@ impl CheckedPass {
     /// Call it after the whole backward pass.
     pub fn submit_if_sampled(&mut self) {
         if let Some((recording, result)) = self.recording.take().zip(self.checksum.take()) {
-            let Recording { sampling, number, first_token, unsent, sent_bytes, checksum } = recording;
+            let Recording { sampling, number, first_token, unsent, sent_bytes, checksum, .. } = recording;
             let sample = Sample {
                 unit: Unit::TokenChunk { first_token },
                 input: unsent.into(),
@@ -186,6 +196,7 @@ impl CheckedPass {
         let Some(recording) = &mut self.recording else { return };
         let call = call();
         recording.append(&call);
+        recording.has_passed_on = false;
         if matches!(call, Call::Forward { .. } | Call::LossAndBackward | Call::Backward { .. }) {
             recording.send_so_far();
         }
@@ -222,8 +233,12 @@ impl CheckedPass {
 
 impl Drop for CheckedPass {
     fn drop(&mut self) {
-        if let Some(Recording { sampling, number, .. }) = &self.recording {
-            sampling.hand_over(Taken::Withdrawn { recording: *number });
+        match &self.recording {
+            Some(Recording { has_passed_on: true, .. }) => self.submit_if_sampled(),
+            Some(Recording { sampling, number, .. }) => {
+                sampling.hand_over(Taken::Withdrawn { recording: *number })
+            }
+            None => {}
         }
     }
 }
@@ -233,6 +248,7 @@ impl Pass for CheckedPass {
         self.record(|| Call::TakeHidden);
         let hidden_td = self.pass.take_hidden()?;
         self.checksum.iter_mut().for_each(|checksum| checksum.add_values(&hidden_td));
+        self.recording.iter_mut().for_each(|recording| recording.has_passed_on = true);
         Ok(hidden_td)
     }
 

@@ -51,6 +51,9 @@ struct Pool<'a> {
     lots: Vec<Lots>,
     threads: usize,
     generations: u128,
+    ranks_on_probation: Vec<usize>,
+    /// The rank that computes every unit wrongly.
+    faulty: Option<usize>,
     /// The messages of the last generation, with their senders.
     sent: Arc<Mutex<Vec<(usize, Address)>>>,
 }
@@ -62,18 +65,31 @@ fn no_lots() -> Lots {
 impl<'a> Pool<'a> {
     fn new(fixture: &'a Fixture, hosts: usize, threads: usize) -> Self {
         let lots = (0..hosts).map(|_| no_lots()).collect();
-        Self { fixture, lots, threads, generations: 0, sent: Arc::default() }
+        Self {
+            fixture,
+            lots,
+            threads,
+            generations: 0,
+            ranks_on_probation: Vec::new(),
+            faulty: None,
+            sent: Arc::default(),
+        }
     }
 
     /// Also returns the count of crossings.
     async fn start(&mut self) -> (Cluster, Vec<OpenLot>, watch::Receiver<usize>) {
         let mut cluster = self.fixture.start(self.lots.len(), self.threads, None).await;
-        assert!(cluster.trainers[0].context.has_whole_layers());
+        assert_eq!(
+            Some(cluster.trainers[0].context.has_whole_layers()),
+            self.fixture.job.spec.parallelism.whole_layers
+        );
+        cluster.check(None, self.faulty.map(|rank| (rank, super::cross_check::ALWAYS_WRONG)));
         let (open, crossings) =
             (Vec::from_iter(self.lots.iter().map(|_| OpenLot::default())), watch::Sender::new(0));
         (self.generations, self.sent) = (self.generations + 1, Arc::default());
         for (from, trainer) in cluster.trainers.iter_mut().enumerate() {
             let (sent, crossings) = (self.sent.clone(), crossings.clone());
+            trainer.context.checks.ranks_on_probation.clone_from(&self.ranks_on_probation);
             trainer.peers.tamper = Some(Arc::new(move |_, address, _| {
                 sent.lock().push((from, address));
                 if matches!(address, Address::Hidden(..) | Address::HiddenGradients(..)) {
@@ -381,6 +397,45 @@ async fn a_host_makes_up_for_its_excess_load_in_the_next_generation() {
     let record = pool.start().await.0.step().await.unwrap().record;
     assert!(record.layers.iter().all(|layer| layer.host_load["h5"] == 0));
     assert!((1.0..excess_rows).contains(&pool.lots[5].excess_rows()));
+}
+
+/// The checker is killed before the faulty host has any work, so nobody sees a sample of it.
+#[tokio::test(start_paused = true)]
+async fn no_work_counts_that_has_passed_a_host_which_was_never_checked() {
+    let fixture = fixture(&["model.layers=3"]);
+    let mut pool = Pool::new(&fixture, 16, 0);
+    let [_, faulty, checker, ..] = pool.replicas().await[2][..] else { panic!("it has too few replicas") };
+    pool.faulty = Some(faulty);
+    pool.lose(&[Loss { victim: checker, crossings: 1, fate: Fate::Killed }], 0).await;
+    pool.faulty = None;
+    assert_eq!(pool.finish().await, (oracle(&fixture).await, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pass_with_a_host_on_probation_outlives_all_but_that_host_and_its_checker() {
+    let fixture = fixture(&["model.layers=3", REROUTE]);
+    let (oracle, replicas) = (oracle(&fixture).await, Pool::new(&fixture, 16, 0).replicas().await);
+    let [_, doubted, checker, fellow, ..] = replicas[1][..] else { panic!("it has too few replicas") };
+    let crossings = 3 * fixture.job.batch_layout().microbatches;
+    let killed = [replicas[0][1], fellow, replicas[2][1], doubted, checker].map(|it| (it, Fate::Killed));
+    for (victim, fate) in killed.into_iter().chain([(doubted, Fate::Leaves)]) {
+        let mut pool = Pool::new(&fixture, 16, 0);
+        pool.ranks_on_probation.push(doubted);
+        pool.lose(&[Loss { victim, crossings, fate }], 0).await;
+        let is_checked = fate == Fate::Leaves || ![doubted, checker].contains(&victim);
+        assert_eq!(pool.finish().await, (oracle.clone(), is_checked), "{victim} is {fate:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_plan_finishes_a_step_from_complete_shares() {
+    let keys = ["model.layers=3", "parallelism.whole_layers=false"];
+    let (fixture, in_groups) = (fixture(&keys[..1]), fixture(&keys));
+    let (mut pool, crossings) = (Pool::new(&fixture, 12, 0), 4 * fixture.job.batch_layout().microbatches);
+    pool.lose(&[Loss { victim: 4, crossings, fate: Fate::Killed }], 0).await;
+    pool.lots.remove(4);
+    pool.fixture = &in_groups;
+    assert_eq!(pool.finish().await, (oracle(&fixture).await, true));
 }
 
 #[test]

@@ -59,6 +59,8 @@ pub(crate) struct JobHealth {
     served_at: Option<Instant>,
     /// The step that its hosts were computing when its latest generation ended.
     pub ended_in_step: Option<u64>,
+    /// Whether they had yet to finish it when they were found stuck.
+    pub ended_within_a_pass: bool,
     commits_since_look: u32,
     /// Since its last saved step, or since it got hosts. It counts looks, so the leader's own pauses are left out.
     waited_s: f64,
@@ -541,6 +543,7 @@ fn end_if_stuck(state: &mut State, job: &JobId, now: Instant) -> bool {
     }
     let health = &mut state.job(job).live.health;
     health.times_stuck += 1;
+    health.ended_within_a_pass = health.computing().is_some_and(|it| it.share_done < 1.0);
     health.endless_at.extend(is_endless.then_some(now));
     health.end_generation();
     if deadlock.is_some() {

@@ -210,6 +210,8 @@ pub(crate) fn assignments(
         times_quarantined: Vec::new(),
         awaits_repair_for: Default::default(),
         follows_a_fault: false,
+        findings: 0,
+        may_follow_a_pass: false,
         copies_logs: is_tight,
         earlier_members: BTreeMap::new(),
     };

@@ -77,7 +77,8 @@ impl State {
         }
         (live.failures, live.suspicion.refusals, live.strikes.kills, live.trail, live.trouble) =
             Default::default();
-        live.spot_losses = None;
+        (live.spot_losses, live.has_kept_work_through_trouble, live.may_have_a_pass) =
+            (None, false, live.steward.is_some());
         live.phase.go_to(Phase::Steady);
         if live.struck_at.take_if(|at| now - *at > STRIKES_FORGIVEN_AFTER).is_some() {
             live.strikes.hosts.clear();
@@ -103,6 +104,7 @@ impl State {
 
     /// Stops the generation's hosts, if it had begun, and applies the consequences of its ending.
     pub fn conclude(&mut self, job: &JobId, generation: Option<&Generation>, ending: Ending) {
+        let ending = self.with_findings(job, ending);
         if generation.is_none() || !matches!(ending, Ending::Dismissed) || self.jobs[job].heir().is_none() {
             self.drop_successor(job);
             self.job(job).live.awaited_by_successor.clear();
@@ -118,6 +120,7 @@ impl State {
         let is_judged_by_time =
             matches!(ending, Ending::Lost(_)) && self.jobs[job].live.health.usual_step().is_some();
         let is_repeated = self.job(job).live.is_repeated(&ending);
+        let is_wrong_result = |(_, fault): &&(HostId, Fault)| matches!(fault, Fault::WrongResult(..));
         let outcome = match ending {
             Ending::Dismissed => return,
             Ending::Unformed(why) | Ending::Deadlock(why) => (why, false),
@@ -140,11 +143,15 @@ impl State {
             Ending::Faults(faults) if full_disks::leave_out(self, job, &faults) => {
                 (faults.iter().find_map(|(_, fault)| full_disks::cause(fault)).unwrap_or_default(), false)
             }
-            Ending::Faults(faults) => match (self.judge_own_code(job, &faults), &faults[..]) {
-                (Some(outcome), _) => outcome,
-                (_, [(_, Fault::WrongResult(culprit, what))]) => self.after_wrong_result(culprit, what),
-                _ => return self.investigate_or_judge(job, faults, began_at, is_repeated),
-            },
+            Ending::Faults(faults) => {
+                match (self.judge_own_code(job, &faults), faults.iter().find(is_wrong_result)) {
+                    (Some(outcome), _) => outcome,
+                    (_, Some((_, Fault::WrongResult(culprit, what)))) => {
+                        self.after_wrong_result(culprit, what)
+                    }
+                    _ => return self.investigate_or_judge(job, faults, began_at, is_repeated),
+                }
+            }
         };
         self.interrupt(job, outcome, began_at, is_judged_by_time);
     }

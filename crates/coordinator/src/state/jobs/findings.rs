@@ -2,21 +2,84 @@
 //!
 //! Invariants:
 //! - Every host that such a fault names gets at least this job marked.
+//! - A finding counts whatever has ended its generation. Its host repeats it until it is in the job's record and the register.
 //! - It counts against the host in other jobs only if it names that host alone, and no user's code can have caused it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use trimtab_checkpoint::saved::Contribution;
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_protocol::{Assignment, Fault};
+use trimtab_protocol::{self as protocol, Assignment, Fault, GenerationId};
 
+use crate::state::jobs::generation::Ending;
 use crate::state::register::Sanction;
-use crate::state::{Duty, Order, State};
+use crate::state::{Duty, JobEntry, Order, State};
 
 /// Only a host that comes back could still be found faulty, and every manifest lists these again.
 const DEPARTED_CONTRIBUTORS_MAX: usize = 4096;
 
+/// What a job's hosts have found, apart from its generations.
+#[derive(Default)]
+pub(crate) struct Findings {
+    /// With their reporters and their generations, until they end one or a driver is started for them.
+    waiting: Vec<(HostId, GenerationId, Fault)>,
+    /// Those that are being recorded.
+    taken: Vec<(HostId, GenerationId)>,
+    /// The latest that are on record, and the last generation whose work they have discarded.
+    recorded: (Vec<Fault>, u64),
+}
+
+impl Findings {
+    pub fn are_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Whether a `fault` in that `generation` says of the same hosts what is on record already.
+    fn is_echo(&self, generation: u64, fault: &Fault) -> bool {
+        let says_as_much = |known: &Fault| match (known, fault) {
+            (Fault::WrongResult(one, _), Fault::WrongResult(other, _) | Fault::Corrupt(other, _))
+            | (Fault::Corrupt(one, _), Fault::Corrupt(other, _)) => one == other,
+            // A dispute names nobody for certain.
+            (_, Fault::Disputed { .. }) => true,
+            _ => false,
+        };
+        generation <= self.recorded.1 && self.recorded.0.iter().any(says_as_much)
+    }
+}
+
 impl State {
+    pub fn hear_of_finding(&mut self, reporter: &HostId, generation: GenerationId, fault: Fault) {
+        match self.jobs.get_mut(&generation.job).map(|entry| &mut entry.live.findings) {
+            Some(findings) if !findings.is_echo(generation.number, &fault) => {
+                findings.waiting.push((reporter.clone(), generation, fault));
+                self.order([Order::Announce]);
+            }
+            _ => self.order([Order::Tell(reporter.clone(), protocol::Order::Noted(generation))]),
+        }
+    }
+
+    /// The `ending` with the findings that wait, which no other cause may hide.
+    pub(super) fn with_findings(&mut self, job: &JobId, ending: Ending) -> Ending {
+        let Findings { waiting, taken, .. } = &mut self.job(job).live.findings;
+        if waiting.is_empty() {
+            return ending;
+        }
+        let mut faults = if let Ending::Faults(faults) = ending { faults } else { Vec::new() };
+        for (reporter, generation, fault) in waiting.drain(..) {
+            taken.push((reporter.clone(), generation));
+            faults.retain(|(_, known)| *known != fault);
+            faults.push((reporter, fault));
+        }
+        Ending::Faults(faults)
+    }
+
+    /// Call it once the duties that followed from them are done.
+    pub fn acknowledge_findings(&mut self, job: &JobId) {
+        for (reporter, generation) in std::mem::take(&mut self.job(job).live.findings.taken) {
+            self.order([Order::Tell(reporter, protocol::Order::Noted(generation))]);
+        }
+    }
+
     /// Records what `faults` show of hosts' memory and arithmetic, before anything else follows from them.
     pub(super) fn note_findings(&mut self, job: &JobId, faults: &[(HostId, Fault)]) {
         let (mut findings, mut accused) = (BTreeMap::new(), BTreeSet::new());
@@ -37,7 +100,12 @@ impl State {
         if findings.is_empty() && accused.is_empty() {
             return;
         }
-        let runs_code = self.jobs[job].record.submission.job.runs_code();
+        let JobEntry { record, live } = self.job(job);
+        live.findings.recorded = (
+            faults.iter().map(|(_, it)| it).filter(|it| it.is_finding()).cloned().collect(),
+            record.generation,
+        );
+        let runs_code = record.submission.job.runs_code();
         for (host, (sanction, why)) in findings {
             if runs_code || !self.try_sanction(host, job, sanction, why) {
                 accused.insert(host.clone());
@@ -56,7 +124,11 @@ impl State {
     pub(super) fn add_findings(&self, job: &JobId, members: &[HostId], assignments: &mut [Assignment]) {
         let (list, marks) = (self.register.quarantine(), &self.jobs[job].record.submission.marks);
         let ranks = self.ranks_on_probation(job, members);
-        assignments.iter_mut().for_each(|assignment| assignment.role.ranks_on_probation.clone_from(&ranks));
+        let findings = list.count_in(job) + marks.accused().len() as u32;
+        for assignment in assignments.iter_mut() {
+            assignment.role.ranks_on_probation.clone_from(&ranks);
+            assignment.findings = findings;
+        }
         assignments[0].times_quarantined = members.iter().map(|id| list.count(id)).collect();
         if let Some(head) = assignments[0].head.as_mut().filter(|it| marks.is_foreign(it.manifest.step)) {
             head.manifest.contributors.clear();

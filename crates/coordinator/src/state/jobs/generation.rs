@@ -41,20 +41,45 @@ pub(crate) enum Ending {
     Tested(SelfTest),
 }
 
-impl Ending {
-    /// Whether it is only about which hosts and disks are there, and casts no doubt on the others' arithmetic, memory or progress.
-    fn spares_finished_work(&self) -> bool {
-        match self {
-            Self::Dismissed | Self::Lost(_) => true,
-            Self::Faults(faults) => faults.iter().all(|(_, fault)| {
-                use Fault::*;
-                matches!(
-                    fault,
-                    Closed(_) | Cut(_) | WorkerKilled(_) | Disk(..) | DiskFull { .. } | Unreadable(_)
-                ) || matches!(fault, Stuck(why) if why == protocol::vitals::PROCESS_IS_FROZEN)
-            }),
-            _ => false,
+/// What an ending says of the work that hosts have finished, the mildest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Doubt {
+    /// It is only about which hosts and disks are there.
+    None,
+    /// Some host could not go on. The others' work is kept, unless that has happened before in this step.
+    Trouble,
+    /// The arithmetic or the step itself is in question.
+    Grave,
+}
+
+impl Doubt {
+    fn of(fault: &Fault) -> Self {
+        use Fault::*;
+        match fault {
+            Closed(_) | Cut(_) | WorkerKilled(_) | Disk(..) | DiskFull { .. } | Unreadable(_) => Self::None,
+            Stuck(why) if why == protocol::vitals::PROCESS_IS_FROZEN => Self::None,
+            Stuck(_) | Panicked | OverLimit(_) | Data(_) | Unsuitable(_) => Self::Trouble,
+            Corrupt(..) | WrongResult(..) | Disputed { .. } | Diverged { .. } | Refused(_) | Model(_) => {
+                Self::Grave
+            }
         }
+    }
+}
+
+impl Ending {
+    /// A pass that `was_under_way` in a deadlock would stay in it.
+    fn doubt(&self, was_under_way: bool) -> Doubt {
+        match self {
+            Self::Dismissed | Self::Lost(_) => Doubt::None,
+            Self::Deadlock(_) if !was_under_way => Doubt::Trouble,
+            Self::Faults(faults) => faults.iter().map(|(_, it)| Doubt::of(it)).max().unwrap_or(Doubt::None),
+            _ => Doubt::Grave,
+        }
+    }
+
+    /// Whether this host's own process has had trouble, and so may not go on with its work.
+    fn is_trouble_of(&self, host: &HostId) -> bool {
+        matches!(self, Self::Faults(faults) if faults.iter().any(|(id, it)| id == host && Doubt::of(it) != Doubt::None))
     }
 }
 
@@ -220,6 +245,7 @@ impl Generation {
             && entry.live.proven_step <= entry.record.saved_step()
             && self.members.iter().all(on_task)
             && !entry.live.wind_down.is_overdue
+            && !entry.live.findings.are_waiting()
             && !self.sessions.keys().any(|id| is_too_slow_to_hold(state, &self.id.job, id))
             && !must_add_a_domain(state, &self.id.job, Instant::now());
         (!goes_on).then_some(Ending::Dismissed)
@@ -273,6 +299,7 @@ impl State {
             // All hosts need rank 0's weights, so holding it back is enough.
             assignments[0].awaits_repair_for = self.time_for_repair(&id.job, repair_bytes);
         }
+        assignments.iter_mut().for_each(|it| it.may_follow_a_pass = self.jobs[&id.job].live.may_have_a_pass);
         assignments[0].follows_a_fault = self.jobs[&id.job].live.interruption.is_some();
         if !assignments[0].awaits_repair_for.is_zero() {
             let release = Task::Release(id.clone(), members[0].clone(), assignments[0].awaits_repair_for);
@@ -320,6 +347,7 @@ impl State {
         live.involved = sessions.keys().cloned().collect();
         live.phase.go_to(if saved_by == id.number { Phase::Steady } else { Phase::FirstStep });
         live.steward = has_whole_layers.then(|| members[0].clone());
+        live.may_have_a_pass |= has_whole_layers;
         live.wind_down =
             if is_self_test { WindDown::default() } else { WindDown::of(id.clone(), members[0].clone()) };
         Generation {
@@ -336,12 +364,19 @@ impl State {
 
     /// Orders the hosts that are still working for `generation` to stop, unless they have gone on to its heir.
     pub(super) fn dismiss(&mut self, Generation { id, members, .. }: &Generation, ending: &Ending) {
-        let JobEntry { record, live } = &self.jobs[&id.job];
+        let JobEntry { record, live } = self.job(&id.job);
+        let is_sound = match ending.doubt(live.health.ended_within_a_pass) {
+            Doubt::None => true,
+            Doubt::Trouble => !std::mem::replace(&mut live.has_kept_work_through_trouble, true),
+            Doubt::Grave => false,
+        };
         // A step on whole layers is worth the wait for a host that the job cannot do without.
-        let awaits_a_host =
-            live.steward.is_some() && record.wants_hosts() && matches!(ending, Ending::Lost(_));
-        let goes_on = ending.spares_finished_work() && (awaits_a_host || !live.grant.is_empty());
-        let stop = if goes_on { protocol::Order::Interrupt } else { protocol::Order::Stop };
+        let awaits_a_host = live.may_have_a_pass && record.wants_hosts();
+        let goes_on = is_sound && (awaits_a_host || !live.grant.is_empty());
+        let stop = |host| match goes_on && !ending.is_trouble_of(host) {
+            true => protocol::Order::Interrupt(id.clone()),
+            false => protocol::Order::Stop(id.clone()),
+        };
         if could_add_a_domain(self, &id.job, Instant::now()) {
             let entry = self.job(&id.job);
             entry.live.ended_for_a_domain_after = Some(entry.record.saved_step());
@@ -359,7 +394,7 @@ impl State {
             if let Some(session) = session.filter(|session| session.is_in(id)) {
                 session.generation = None;
                 if !self.jobs[&id.job].heir().is_some_and(|it| it.has(member)) {
-                    self.order([Order::Tell(member.clone(), stop(id.clone()))]);
+                    self.order([Order::Tell(member.clone(), stop(member))]);
                 }
             }
         }
@@ -371,12 +406,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_frozen_process_that_was_killed_is_like_a_lost_host_and_a_stuck_one_that_lives_is_not() {
-        let host: HostId = "h1".parse().unwrap();
-        let spares = |why: &str| {
-            let faults = [Fault::Stuck(why.into()), Fault::Closed(host.clone())];
-            Ending::Faults(faults.map(|fault| (host.clone(), fault)).into()).spares_finished_work()
+    fn a_frozen_process_that_was_killed_is_like_a_lost_host_and_a_stuck_one_that_lives_loses_its_own_work() {
+        let (host, other): (HostId, HostId) = ("h1".parse().unwrap(), "h2".parse().unwrap());
+        let outcome = |why: &str| {
+            let faults =
+                vec![(host.clone(), Fault::Stuck(why.into())), (other.clone(), Fault::Closed(host.clone()))];
+            let ending = Ending::Faults(faults);
+            (ending.doubt(true), [&host, &other].map(|it| ending.is_trouble_of(it)))
         };
-        assert!(spares(protocol::vitals::PROCESS_IS_FROZEN) && !spares("the computation is blocked"));
+        assert_eq!(outcome(protocol::vitals::PROCESS_IS_FROZEN), (Doubt::None, [false; 2]));
+        assert_eq!(outcome("the computation is blocked"), (Doubt::Trouble, [true, false]));
     }
 }

@@ -18,7 +18,7 @@ mod conclusion;
 pub(crate) mod disk_use;
 pub(crate) mod draft;
 mod fence;
-mod findings;
+pub(crate) mod findings;
 pub(crate) mod following;
 pub(crate) mod full_disks;
 pub(crate) mod generation;

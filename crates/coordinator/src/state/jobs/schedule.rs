@@ -35,10 +35,12 @@ impl State {
         self.reschedule();
         let is_due = |id: &&JobId| !self.jobs[*id].live.is_probing && !links::unverified(self, id).is_empty();
         let to_probe = Vec::from_iter(self.jobs.keys().filter(is_due).cloned());
-        let undriven = self
-            .jobs
-            .iter()
-            .filter(|(_, entry)| !entry.live.grant.is_empty() && !entry.live.phase.is_driven());
+        // A finding goes on record although the job has no hosts.
+        let has_findings =
+            |live: &Live| live.findings.are_waiting() && live.is_witnessed() && self.has_taken_over;
+        let needs_a_driver =
+            |live: &Live| (!live.grant.is_empty() || has_findings(live)) && !live.phase.is_driven();
+        let undriven = self.jobs.iter().filter(|(_, entry)| needs_a_driver(&entry.live));
         for id in Vec::from_iter(undriven.map(|(id, _)| id.clone())) {
             self.job(&id).live.phase.go_to(Phase::Forming);
             self.order([Order::Start(Task::Drive(id, Vec::new()))]);

@@ -1,7 +1,7 @@
 //! A new leader adopts the generations that hosts are still running, and interrupts those that it cannot. No I/O.
 //!
 //! Invariants:
-//! - It decides once, before it answers any client. A host that connects later is told to stop.
+//! - It decides once, before it answers any client. A host that connects later is interrupted.
 //! - It adopts a generation only if the store has lost no revision, the job's record is current, the record and the register both
 //!   name that generation, all of its ranks report it, and every host that they write to is present. None of those may be
 //!   draining, since the last leader may have released it, and its order to stop may have been lost.
@@ -71,19 +71,15 @@ impl State {
         {
             (live.adopted_generation, live.awaits_fence, live.is_fence_due) = (None, true, true);
         }
-        Vec::from_iter(self.hosts.keys().cloned()).iter().for_each(|host| self.end_earlier_work(host, true));
+        Vec::from_iter(self.hosts.keys().cloned()).iter().for_each(|host| self.end_earlier_work(host));
     }
 
-    /// For a host that has come too late to be adopted. The others have gone on without it.
-    pub fn stop_earlier_work(&mut self, host: &HostId) {
-        self.end_earlier_work(host, false);
-    }
-
-    fn end_earlier_work(&mut self, host: &HostId, may_count: bool) {
+    /// For a host whose generation is not adopted, or has lost it. What it has finished may still count, as the next one finds out.
+    pub fn end_earlier_work(&mut self, host: &HostId) {
         if let Some(running) = self.hosts.get_mut(host).and_then(|it| it.session.as_mut()?.running.take()) {
-            let goes_on =
-                may_count && self.jobs.get(&running.generation.job).is_some_and(|it| it.record.wants_hosts());
-            let end = if goes_on { protocol::Order::Interrupt } else { protocol::Order::Stop };
+            let entry = self.jobs.get_mut(&running.generation.job).filter(|it| it.record.wants_hosts());
+            let end = if entry.is_some() { protocol::Order::Interrupt } else { protocol::Order::Stop };
+            entry.into_iter().for_each(|it| it.live.may_have_a_pass |= running.has_whole_layers);
             self.order([Order::Tell(host.clone(), end(running.generation))]);
         }
     }

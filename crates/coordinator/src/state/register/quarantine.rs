@@ -93,6 +93,11 @@ impl Quarantine {
         self.0.values().map(|findings| findings.count).sum()
     }
 
+    /// Changes with every finding in `job`.
+    pub fn count_in(&self, job: &JobId) -> u32 {
+        self.0.values().filter(|findings| findings.job == *job).map(|findings| findings.count).sum()
+    }
+
     fn add(&mut self, host: &HostId, job: &JobId, sanction: Sanction, mut why: String) {
         cause::shorten(&mut why, cause::BRIEF_BYTES_MAX);
         let sanction = if self.holds(host) { Sanction::Quarantine } else { sanction };

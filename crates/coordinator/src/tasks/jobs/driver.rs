@@ -58,6 +58,9 @@ pub(crate) async fn drive(term: &Arc<Term>, job: &JobId, duties: Vec<Duty>) -> R
     let mut driver = Driver { term, job, investigation: Investigation::default() };
     driver.carry_out_all(duties).await?;
     loop {
+        if term.state().jobs[job].live.findings.are_waiting() {
+            driver.carry_out_all(term.handle(Event::Ended(job, None, Ending::Dismissed))).await?;
+        }
         term.handle(Event::Reschedule);
         driver.await_last_copies().await;
         driver.await_joining_hosts().await;
@@ -86,6 +89,7 @@ impl Driver<'_> {
         while let Some(duty) = duties.pop_front() {
             duties.extend(self.carry_out(duty).await?);
         }
+        self.term.handle(Event::DutiesDone(self.job));
         Ok(())
     }
 
@@ -180,6 +184,10 @@ impl Driver<'_> {
                 Report::SelfTested(test) if generation.is_self_test => tests.push((host, test)),
                 Report::Failed(fault) if generation.is_self_test => faults.push((host, fault)),
                 _ if generation.is_self_test => {}
+                // The step may have been finished from work that the finding is about.
+                Report::Prepared { .. } if self.term.state().jobs[self.job].live.findings.are_waiting() => {
+                    return Ok(Ending::Dismissed);
+                }
                 Report::Prepared { manifest, records_json } => match self.parse_newest(&records_json).await {
                     Ok(records) => {
                         if !self.commit(generation, manifest, records, records_json).await? {
@@ -218,6 +226,7 @@ impl Driver<'_> {
                 Report::SelfTested(_)
                 | Report::Vitals(_)
                 | Report::Ready(..)
+                | Report::Found(_)
                 | Report::LastStep(_)
                 | Report::Output(..)
                 | Report::NothingToSave { .. } => {}
