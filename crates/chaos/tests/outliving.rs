@@ -46,22 +46,35 @@ fn run_with(seed: u64, phase_ms_max: u64, keys: &[&str], disturb: impl FnOnce(&m
         cluster.answers_while_computing = true;
         cluster.poll_until("step 4 begins", 1, |it| it.newest_step_begun() == 4);
         disturb(cluster);
-        cluster.poll_until("step 4 is saved", 100, |it| it.committed_step() >= Some(4));
+        let has_lost_step_5 = await_step_4(cluster);
         cluster.weather.phase_ms_max = 10;
         cluster.wait_until("clients have seen its steps", |it| seen_steps(it).len() == STEPS as usize);
-        let (steps, repeats) = (seen_steps(cluster), cluster.take_waste().repeated_steps);
+        let steps = seen_steps(cluster);
         let counts =
             steps.values().map(|it| (it.step, it.extras["recomputed_microbatches"].as_u64().unwrap()));
         outcome = Some(Run {
             digests: steps.values().map(|it| it.digest.clone()).collect(),
             recomputed: counts
-                .filter(|&it| repeats < 2 || it != (5, MICROBATCHES))
+                .filter(|&it| !has_lost_step_5 || it != (5, MICROBATCHES))
                 .map(|(_, count)| count)
                 .sum(),
             survivals: cluster.survivals(),
         });
     });
     outcome.unwrap()
+}
+
+/// Waits until it is saved. Says whether step 5 had begun meanwhile, and the job has then restarted from step 3.
+fn await_step_4(cluster: &mut Scripted<'_>) -> bool {
+    let (deadline_s, mut has_lost_step_5) = (cluster.now_s() + 600.0, false);
+    while cluster.committed_step() < Some(4) {
+        assert!(cluster.now_s() < deadline_s, "waited in vain until step 4 is saved");
+        let is_ahead = cluster.newest_step_begun() == 5;
+        cluster.take_waste();
+        cluster.wait(5);
+        has_lost_step_5 |= is_ahead && cluster.take_waste().restarts > 0;
+    }
+    has_lost_step_5
 }
 
 fn seen_steps(cluster: &Scripted<'_>) -> BTreeMap<u64, Step> {
@@ -147,6 +160,7 @@ fn the_digests_are_the_same_if_the_pass_ends_first_or_cannot_go_on() {
     let (clean, spot_host) = (clean_digests(), |seed: u64| HOSTS - 1 - seed as usize % SPOT_HOSTS);
     let scenes = Vec::from_iter((0..6u64).flat_map(|seed| [(seed, false), (seed, true)]));
     scenes.into_par_iter().for_each(|(seed, is_second)| {
+        let mut has_fellows = false;
         let outcome = run_with(seed, 100, &["min_hosts=6"], |cluster| {
             let disruption = match is_second {
                 false => [Disruption::Kill, Disruption::Freeze, Disruption::CutPower][seed as usize % 3],
@@ -157,11 +171,16 @@ fn the_digests_are_the_same_if_the_pass_ends_first_or_cannot_go_on() {
             let trigger =
                 Trigger { phase: Phase::Backward, skip: 12, disruption, victim: Some(spot_host(seed)) };
             assert!(cluster.await_trigger(trigger, 60_000).is_some());
+            has_fellows = cluster.fewest_replicas(spot_host(seed)) > 1;
             if is_second {
                 disturb_further(cluster, seed, [leader, spot_host(seed), spot_host(seed + 4)]);
             }
         });
         assert_eq!(outcome.digests, clean, "seed {seed}, {is_second}");
+        if !is_second && seed % 3 == 0 && has_fellows {
+            assert_eq!(outcome.survivals, Survivals { finished: 1, completed: 0 }, "seed {seed}");
+            assert!(outcome.recomputed < MICROBATCHES, "seed {seed}: {outcome:?}");
+        }
     });
 }
 

@@ -267,6 +267,29 @@ fn a_host_that_is_caught_between_two_generations_is_quarantined() {
     });
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "see docs/known-issues.md")]
+fn a_pass_outlives_its_steward() {
+    let records = LINE.run(1, |cluster| {
+        await_share(cluster, 1, 0.5);
+        cluster.disrupt(&[0], Disruption::Kill);
+    });
+    assert!(recomputed(&records[0]) < MICROBATCHES, "see docs/known-issues.md");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "see docs/known-issues.md")]
+fn a_pass_that_checks_many_units_of_every_host_outlives_a_loss() {
+    let records = Line { keys: &["checks.one_in=16"], ..LINE }.run(1, |cluster| {
+        await_share(cluster, 1, 0.5);
+        let victim = replicas(cluster)[0];
+        cluster.disrupt(&[victim], Disruption::Kill);
+    });
+    assert!(recomputed(&records[0]) < MICROBATCHES, "see docs/known-issues.md");
+}
+
 /// Has a change strike a line again and again, less than a pass apart, until two steps are saved.
 fn churn(seed: u64, phase_ms_max: u64) {
     let mut rng = Rng::new(seed, "churn");
@@ -277,6 +300,10 @@ fn churn(seed: u64, phase_ms_max: u64) {
     let records = line.run(2, |cluster| {
         for _ in 0..20 {
             cluster.wait(phase_ms_max * PHASES_PER_PASS * rng.within(40..=60) / 100);
+            // A pass whose line is still filling may begin again, and its record then counts all of it.
+            cluster.poll_until("the line is full", 100, |it| {
+                it.pass_age_ms() > phase_ms_max * PHASES_PER_PASS / 5
+            });
             if cluster.committed_step() >= Some(2) {
                 return;
             }

@@ -160,7 +160,7 @@ impl Trainer {
             Some(Err(error)) = OptionFuture::from(batch.dealing.map(|it| it.listen(batch).boxed())) => Err(error),
             Some(error) = OptionFuture::from(inherit) => Err(error),
             never = self.charge_beside_the_save(step), if way.is_some() => never,
-            outcome = self.compute(batch, samples, survival, way.as_ref()) => outcome,
+            outcome = self.compute(batch, samples, survival, &inherited, way.as_ref()) => outcome,
             error = lot.wind_up(batch) => Err(error),
         };
         let Outcome { accounts, gradients, sums } = match survival.filter(|it| it.has_left()) {
@@ -226,6 +226,7 @@ impl Trainer {
         batch: &Batch<'_>,
         samples: Vec<TakenSamples>,
         survival: Option<&Survival<'_>>,
+        inherited: &Inherited,
         way: Option<&GivingWay>,
     ) -> Result<Outcome, TrainError> {
         let (Batch { context, peers, model, lot, carried, .. }, replicas) = (batch, &self.replicas);
@@ -280,7 +281,9 @@ impl Trainer {
             let (_, (), (), reduced) =
                 try_join4(weights, lead_capacity(batch), microbatches, reductions).await?;
             let (gradients, sums): (Vec<_>, _) = reduced.into_iter().rev().unzip();
-            self.conclude(batch, gradients.into_iter().flatten().collect(), sums, survival).boxed().await
+            self.conclude(batch, gradients.into_iter().flatten().collect(), sums, survival, inherited)
+                .boxed()
+                .await
         };
         // Meanwhile other hosts compute a sample of this host's units again.
         let cross_checks = lot.unless_cut_off(batch, cross_check::run(batch, samples));
@@ -294,6 +297,7 @@ impl Trainer {
         gradients: Gradients,
         mut sums: Vec<Vec<PackedSum>>,
         survival: Option<&Survival<'_>>,
+        inherited: &Inherited,
     ) -> Result<Outcome, TrainError> {
         let (&Batch { context, model, lot, dealing, .. }, replicas) = (batch, &self.replicas);
         let is_wound_up = survival.is_some_and(Survival::is_wound_up);
@@ -312,7 +316,7 @@ impl Trainer {
             tokio::select! {
                 biased;
                 _ = dealing.last_word.wait() => {}
-                handed_in = hand_in(batch, dealing, &accounts, &sums) => {
+                handed_in = hand_in(batch, dealing, &accounts, &sums, inherited) => {
                     handed_in?;
                     return Err(survival.note_left());
                 }

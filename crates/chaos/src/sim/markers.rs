@@ -39,6 +39,8 @@ pub struct Aim {
     pub memory_waits: usize,
     /// For each host of whole layers, the fewest replicas that any of its layers had when its last pass began.
     pub fewest_replicas: BTreeMap<Node, usize>,
+    /// When any host last began such a pass.
+    pub pass_began_ms: u64,
 }
 
 /// Work that a job would not have done without faults. It means nothing if there are several jobs.
@@ -91,7 +93,11 @@ impl<S: Subscriber> Layer<S> for Markers {
             "rank" => is_rank_0 = format!("{value:?}") == "0",
             "fewest_replicas" => {
                 let count = format!("{value:?}").parse::<usize>().ok();
-                self.0.lock().fewest_replicas.extend(running().map(|life| life.node).zip(count));
+                if let Some((life, count)) = running().zip(count) {
+                    let aim = &mut *self.0.lock();
+                    aim.fewest_replicas.insert(life.node, count);
+                    aim.pass_began_ms = life.world.now_ms();
+                }
             }
             "waits_for_memory_in" => self.0.lock().memory_waits += 1,
             "stage" => is_stage = true,

@@ -168,16 +168,19 @@ impl Ledger {
         self.settle(run.microbatch);
     }
 
-    /// Strikes out all that `rank` has added, unless it has `heirs`, and all that it has inherited. Returns false if that leaves
+    /// Strikes out all that `rank` has added and all that it has inherited, unless it has `heirs`. Returns false if that leaves
     /// a span without a replica.
     pub fn leave_out(&mut self, rank: usize, heirs: Option<Vec<usize>>) -> bool {
         self.out.insert(rank);
-        let bereft = self.heirs.iter().filter(|(_, heirs)| heirs.contains(&rank));
-        let mut lost = Vec::from_iter(bereft.map(|(&origin, _)| Counted::By(origin)));
-        self.heirs.retain(|_, heirs| !heirs.contains(&rank));
-        match heirs.filter(|heirs| !heirs.iter().any(|heir| self.out.contains(heir))) {
-            Some(heirs) => _ = self.heirs.insert(rank, heirs),
-            None => lost.push(Counted::By(rank)),
+        let mut lost = Vec::from_iter(heirs.is_none().then_some(Counted::By(rank)));
+        self.heirs.extend(heirs.map(|heirs| (rank, heirs)));
+        loop {
+            let is_lost = |heir: &usize| self.out.contains(heir) && !self.heirs.contains_key(heir);
+            let Some((&origin, _)) = self.heirs.iter().find(|(_, heirs)| heirs.iter().any(is_lost)) else {
+                break;
+            };
+            self.heirs.remove(&origin);
+            lost.push(Counted::By(origin));
         }
         self.replicas.iter_mut().for_each(|replicas| replicas.retain(|it| it.rank != rank));
         for microbatch in 0..self.microbatches.len() {

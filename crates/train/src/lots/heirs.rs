@@ -3,7 +3,10 @@
 //! One link is too slow for a layer's sums within a notice, so they are cut into *stripes* for a few *heirs*. Each keeps its
 //! stripe as a share of its own. A host that has no room for one refuses it, and another is asked.
 //!
-//! Invariant: stripes count only if the steward has heard that all of them arrived, and only for as long as all heirs are there.
+//! Invariants:
+//! - Stripes count only if the steward has heard that all of them arrived, and only for as long as all heirs are there or have
+//!   handed in too.
+//! - A host that leaves passes on exactly the stripes for which it has given a receipt.
 
 use std::collections::BTreeSet;
 
@@ -36,9 +39,17 @@ pub(crate) struct Stripe {
     pub count: usize,
 }
 
-/// The stripes that have come to this host, by the rank that has sent each, with their memory.
-#[derive(Default)]
-pub(crate) struct Inherited(Mutex<Vec<(usize, Share, Charge)>>);
+/// What a message says of each stripe in it: its accounts, and how many parts its sums have.
+type Head = (Stripe, Accounts, usize);
+
+/// The stripes that have come to this host, with their memory. It is `None` once they have been taken away.
+pub(crate) struct Inherited(Mutex<Option<(Vec<Share>, Vec<Charge>)>>);
+
+impl Default for Inherited {
+    fn default() -> Self {
+        Self(Mutex::new(Some(Default::default())))
+    }
+}
 
 impl Inherited {
     /// Takes in what leavers send. It ends only with an error.
@@ -70,34 +81,42 @@ impl Inherited {
         peers.send(from, Address::StripeAnswer, vec![encode(&memory.is_some())])?;
         let Some(memory) = memory else { return Ok(()) };
         let message = peers.receive(from, Address::Stripe).await?;
-        let (head, packed) = message.split_first().ok_or_else(|| garbled(from))?;
-        let (stripe, accounts): (Stripe, Accounts) = decode(from, head)?;
-        let mut sums = Vec::from_iter(context.chunks.buckets().map(|_| Vec::new()));
-        for sum in PackedSum::from_message(from, packed)? {
-            let is_of = |&bucket: &Bucket| context.chunks.of_bucket(bucket).contains(&sum.chunk);
-            sums[context.chunks.buckets().find(is_of).ok_or_else(|| garbled(from))?.index()].push(sum);
+        let (heads, mut rest) = message.split_first().ok_or_else(|| garbled(from))?;
+        let mut shares = Vec::new();
+        for (stripe, accounts, parts) in decode::<Vec<Head>>(from, heads)? {
+            let packed = rest.split_off(..parts).ok_or_else(|| garbled(from))?;
+            let mut sums = Vec::from_iter(context.chunks.buckets().map(|_| Vec::new()));
+            for sum in PackedSum::from_message(from, packed)? {
+                let is_of = |&bucket: &Bucket| context.chunks.of_bucket(bucket).contains(&sum.chunk);
+                sums[context.chunks.buckets().find(is_of).ok_or_else(|| garbled(from))?.index()].push(sum);
+            }
+            shares.push(Share { key, accounts, sums, routes: None, replayed: 0, stripe: Some(stripe) });
         }
-        let share = Share { key, accounts, sums, routes: None, replayed: 0, stripe: Some(stripe) };
-        self.0.lock().push((from, share, memory));
+        let Some((kept, charges)) = &mut *self.0.lock() else { return Ok(()) };
+        kept.append(&mut shares);
+        charges.push(memory);
         peers.send(from, Address::Receipt, Vec::new())
+    }
+
+    fn take(&self) -> Vec<Share> {
+        self.0.lock().take().map(|(shares, _)| shares).unwrap_or_default()
     }
 
     /// Those of the ranks that the steward counts as `handed_in`.
     pub fn into_shares(self, handed_in: &[usize]) -> impl Iterator<Item = Share> {
-        self.0
-            .into_inner()
+        self.take()
             .into_iter()
-            .filter(|(from, ..)| handed_in.contains(from))
-            .map(|(_, share, _)| share)
+            .filter(|it| it.stripe.is_some_and(|stripe| handed_in.contains(&stripe.origin.2)))
     }
 }
 
-/// Sends this host's share to its heirs, and waits until the steward knows.
+/// Sends this host's share and what it has `inherited` to its heirs, and waits until the steward knows.
 pub(crate) async fn hand_in(
     batch: &Batch<'_>,
     dealing: &Dealing,
     accounts: &Accounts,
     sums: &[Vec<PackedSum>],
+    inherited: &Inherited,
 ) -> Result<(), TrainError> {
     let Batch { context, peers, lot, .. } = batch;
     // Its samples would go with it.
@@ -116,32 +135,39 @@ pub(crate) async fn hand_in(
     let mut candidates = in_turn.chain(&staying[late.len()..]).copied();
     let generation = context.keeper.as_ref().expect("its pass is open").generation;
     let stripe = Stripe { origin: (generation, peers.pass(), context.rank), count };
+    let inherited = inherited.take();
     let give = async |(place, heir): (usize, usize)| {
         // A host's load is what it has computed itself.
         let accounts =
             if place == 0 { Accounts { loads: Vec::new(), ..accounts.clone() } } else { lot.no_accounts() };
-        let packed = PackedSum::to_message(sums.iter().flatten().skip(place).step_by(count));
-        let message = Vec::from_iter([encode(&(stripe, accounts))].into_iter().chain(packed));
+        let own = (stripe, accounts, PackedSum::to_message(sums.iter().flatten().skip(place).step_by(count)));
+        let passed_on = inherited.iter().skip(place).step_by(count).filter_map(|it| {
+            Some((it.stripe?, it.accounts.clone(), PackedSum::to_message(it.sums.iter().flatten())))
+        });
+        let (mut heads, mut message) = (Vec::<Head>::new(), Vec::new());
+        for (stripe, accounts, packed) in passed_on.chain([own]) {
+            heads.push((stripe, accounts, packed.len()));
+            message.extend(packed);
+        }
+        message.insert(0, encode(&heads));
         let bytes: u64 = message.iter().map(|part| part.len() as u64).sum();
         peers.send(heir, Address::StripeOffer, vec![encode(&bytes)])?;
         if peers.unless_out(peers.receive_value(heir, Address::StripeAnswer).await)? != Some(true) {
             return Ok(Some(place));
         }
         peers.send(heir, Address::Stripe, message)?;
-        peers.unless_out(peers.receive(heir, Address::Receipt).await).map(|_| None)
+        peers.unless_out(peers.receive(heir, Address::Receipt).await).map(|it| it.is_none().then_some(place))
     };
     let (mut heirs, mut homeless) = (vec![context.rank; count], Vec::from_iter(0..count));
-    // An heir that refuses, or is lost or gets a notice meanwhile is replaced.
+    // An heir that gives no receipt is replaced.
     while !homeless.is_empty() {
         let next = |place| Some((place, candidates.find(|&rank| !dealing.is_gone(rank))?));
         let Some(gifts) = homeless.into_iter().map(next).collect::<Option<Vec<_>>>() else {
             return Ok(());
         };
         gifts.iter().for_each(|&(place, heir)| heirs[place] = heir);
-        let refused = try_join_all(Vec::from_iter(gifts.into_iter().map(&give))).await?;
-        homeless = Vec::from_iter(
-            (0..count).filter(|&place| refused.contains(&Some(place)) || dealing.is_gone(heirs[place])),
-        );
+        homeless =
+            try_join_all(Vec::from_iter(gifts.into_iter().map(&give))).await?.into_iter().flatten().collect();
     }
     dealing.report_heirs(heirs).await
 }

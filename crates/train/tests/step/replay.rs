@@ -187,8 +187,8 @@ async fn oracle(fixture: &Fixture) -> String {
     fixture.start(1, 0, None).await.step().await.unwrap().digest()
 }
 
-/// Compares a job's digest after random losses, and says whether the next generation has computed nothing.
-async fn is_spared(keys: &[&str], seed: u64, draw: impl Fn(u64, usize) -> usize) -> bool {
+/// Compares a job's digest after random losses with so many kinds of `fates`, and says whether the next generation has computed nothing.
+async fn is_spared(keys: &[&str], fates: usize, seed: u64, draw: impl Fn(u64, usize) -> usize) -> bool {
     let fixture = fixture(keys);
     let mut pool = Pool::new(&fixture, 9 + draw(20, 8), draw(21, 3));
     let crossings = 2 * (pool.replicas().await.len() - 1) * fixture.job.batch_layout().microbatches;
@@ -196,7 +196,7 @@ async fn is_spared(keys: &[&str], seed: u64, draw: impl Fn(u64, usize) -> usize)
         victim: draw(30 + index, pool.lots.len()),
         crossings: 1 + draw(40 + index, crossings),
         fate: [Fate::Killed, Fate::Suspected, Fate::Leaves, Fate::LeavesLate(draw(60 + index, 9))]
-            [draw(50 + index, 4)],
+            [draw(50 + index, fates)],
     };
     let losses = Vec::from_iter((0..=draw(22, 3) as u64).map(loss));
     println!("seed {seed}: {keys:?} on {} hosts with {losses:?}", pool.lots.len());
@@ -209,6 +209,15 @@ async fn is_spared(keys: &[&str], seed: u64, draw: impl Fn(u64, usize) -> usize)
 /// `TRIMTAB_JOBS=2000` runs more of them.
 #[tokio::test]
 async fn random_jobs_keep_their_digest_whichever_hosts_are_lost_or_suspected_and_whenever() {
+    lose_hosts_of_random_jobs(2).await;
+}
+
+#[tokio::test]
+async fn so_they_do_if_some_of_those_hosts_have_a_notice() {
+    lose_hosts_of_random_jobs(4).await;
+}
+
+async fn lose_hosts_of_random_jobs(fates: usize) {
     let choices: [&[&[&str]]; 8] = [
         &[&["model.layers=1"], &["model.layers=3"], &["model.layers=4", "model.dense_layers=1"]],
         &[&[], &["model.tie_embeddings=true"]],
@@ -225,10 +234,10 @@ async fn random_jobs_keep_their_digest_whichever_hosts_are_lost_or_suspected_and
         let mut keys = Vec::from_iter(
             (0..).zip(choices).flat_map(|(at, of_key)| of_key[draw(at, of_key.len())]).copied(),
         );
-        survived += u64::from(is_spared(&keys, seed, draw).await);
+        survived += u64::from(is_spared(&keys, fates, seed, draw).await);
         // A pass that checks so many units keeps no finished work, so only its digest is compared.
         if keys.pop_if(|key| *key == "checks.one_in=32").is_some() {
-            is_spared(&[&keys[..], &["checks.one_in=16"]].concat(), seed, draw).await;
+            is_spared(&[&keys[..], &["checks.one_in=16"]].concat(), fates, seed, draw).await;
         }
     }
     println!("{survived} of {jobs} were spared");
@@ -299,6 +308,17 @@ async fn a_host_with_a_notice_costs_only_what_it_holds_unless_one_of_its_heirs_i
         }
         assert_eq!(pool.finish().await, (oracle.clone(), !is_heir_lost_later));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_that_leaves_passes_its_stripe_on() {
+    let fixture = fixture(&["model.layers=3", "parallelism.microbatches_in_flight=2", REROUTE]);
+    let (mut pool, microbatches) = (Pool::new(&fixture, 12, 0), fixture.job.batch_layout().microbatches);
+    let leave = |(victim, turn)| Loss { victim, crossings: turn * microbatches, fate: Fate::Leaves };
+    pool.lose(&[(4, 4), (7, 5)].map(leave), 0).await;
+    let runs = pool.count(|address| matches!(address, Address::Grant(at) if at.layer == 0));
+    assert!(pool.sent.lock().contains(&(7, Address::Receipt)) && runs <= microbatches + 4, "{runs} runs");
+    assert_eq!(pool.finish().await, (oracle(&fixture).await, true));
 }
 
 /// The head's hosts stand still until the first span has the whole step, and then one of its replicas does, for a minute.
