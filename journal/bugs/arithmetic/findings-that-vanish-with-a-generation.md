@@ -1,11 +1,11 @@
 # Evidence of wrong arithmetic could vanish, and unchecked work could count
 
-**Found by** a reviewer of the design, a model, from reading. We then reproduced both halves, in the simulator and in a test of the step.
+**Found by** a reviewer of the design, a model, from reading. We then reproduced both halves, in the simulator and in a test of the step, each with its fix switched off. Neither was shown on real processes.
 
 **How it showed.**
 
 - A host that was always wrong was caught just after a loss had ended its generation. Nobody was quarantined, and the doubt lived only in its checkers' memory.
-- The checker of such a newcomer died before its first sample. The pass went on, the next generation counted all shares, and **the step had a wrong digest.**
+- Both neighbours of such a newcomer in the ring died before its first sample. The next generation counted all shares, and **the step had a wrong digest.** The loss of its checker alone was not enough, by our reading because it then disputes the samples that it checks itself.
 
 **Cause.** A finding was a generation's fault like any other. A host reported only its first, the leader dropped those of an ended generation, and a lost host hid those that it had.
 Lots counted only from a host that had been checked, but shares had no such condition. A newcomer's first unit was also a sample only if it fell in its generation's first pass.

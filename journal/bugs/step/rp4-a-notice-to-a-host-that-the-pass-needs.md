@@ -12,3 +12,5 @@ A step may end in time if it has never been timed, or if three quarters of what 
 **Tests.** In `crates/chaos/tests/progress.rs`, `a_host_that_the_pass_needs_stays_for_a_step_that_fits_its_notice` and `it_goes_at_once_if_the_step_cannot_fit_and_the_record_counts_that_step`.
 
 **Cost.** A job's first step may use up such a host's whole notice in vain. A step that does not fit is still lost, as with the host's death.
+
+**What remains.** No new generation takes a host that has a notice. So the step is also lost if another host leaves or dies meanwhile, as a second tester, a model, has shown (TG1 to TG3). The pace of a first step could tell that it will not fit (TG4).

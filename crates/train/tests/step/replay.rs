@@ -419,14 +419,16 @@ async fn a_host_makes_up_for_its_excess_load_in_the_next_generation() {
     assert!((1.0..excess_rows).contains(&pool.lots[5].excess_rows()));
 }
 
-/// The checker is killed before the faulty host has any work, so nobody sees a sample of it.
+/// Its neighbours in the ring are killed before the faulty host has any work, so nobody sees a sample of it, nor it of another.
 #[tokio::test(start_paused = true)]
 async fn no_work_counts_that_has_passed_a_host_which_was_never_checked() {
     let fixture = fixture(&["model.layers=3"]);
     let mut pool = Pool::new(&fixture, 16, 0);
-    let [_, faulty, checker, ..] = pool.replicas().await[2][..] else { panic!("it has too few replicas") };
+    let [previous, faulty, checker, ..] = pool.replicas().await[2][..] else {
+        panic!("it has too few replicas")
+    };
     pool.faulty = Some(faulty);
-    pool.lose(&[Loss { victim: checker, crossings: 1, fate: Fate::Killed }], 0).await;
+    pool.lose(&[previous, checker].map(|victim| Loss { victim, crossings: 1, fate: Fate::Killed }), 0).await;
     pool.faulty = None;
     assert_eq!(pool.finish().await, (oracle(&fixture).await, false));
 }
