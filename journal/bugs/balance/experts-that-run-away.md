@@ -58,19 +58,19 @@ These are the small job of that page in each family, on one seed. The auxiliary 
 
 | Family | Experts | Auxiliary loss | Above it with a weight of 0.03, % | With 0.1, % | Longest row |
 |---|---|---|---|---|---|
-| Mixtral | 128 | 2.623 | 2.0 |  | 1.2 |
+| Mixtral | 128 | 2.623 | 2.0 | 1.9 | 1.2 |
 | Mixtral | 256 | 2.606 | 3.3 | 3.8 | 1.2 |
 | Qwen3-MoE | 128 | 2.610 | 0.8 |  | 1.1 |
-| Qwen3-MoE | 256 | 2.596 | 2.0 |  | 1.2 |
+| Qwen3-MoE | 256 | 2.596 | 2.0 | 2.8 | 1.2 |
 | OLMoE | 128 | 2.623 | 1.1 |  | 1.2 |
 | OLMoE | 256 | 2.616 | 2.6 | 1.6 | 1.2 |
 | Granite | 128 | 2.649 | 0.8 |  | 1.1 |
-| Granite | 256 | 2.641 | 1.5 |  | 1.2 |
+| Granite | 256 | 2.641 | 1.5 | 2.7 | 1.3 |
 | gpt-oss | 128 | 2.613 | 1.7 |  | 1.3 |
 | gpt-oss | 256 | 2.584 | 2.3 | 3.3 | 1.5 |
-| Qwen3.5 | 128 | 2.625 | 1.7 |  | 0.9 |
+| Qwen3.5 | 128 | 2.625 | 1.7 | 1.4 | 0.9 |
 | Qwen3.5 | 256 | 2.623 | 2.1 | 1.8 | 0.8 |
-| Gemma 4 | 128 | 2.669 | 1.3 |  | 0.8 |
+| Gemma 4 | 128 | 2.669 | 1.3 | 0.8 | 0.8 |
 | Gemma 4 | 256 | 2.619 | 4.5 | 2.0 | 0.7 |
 
 Qwen3-Next computes the same as Qwen3.5 at these sizes. Twelve of the exports with a weight of 0.03 were loaded in bfloat16, and all had the job's loss within 0.04%. In the records, the build `fixed` has that weight, and `T_PULL` gives a trial's.

@@ -18,3 +18,4 @@
 | [A test](a-threads-memory-on-bfloat16.md) | The test of a thread's memory failed on processors with bfloat16 instructions. |
 | [Four scripts](four-scripts-under-other-draws.md) | One more read of a disk shifted the simulator's draws, and showed three faults that remain. |
 | [Two loads](two-loads-that-did-not-hold.md) | Two of 24 loads did not hold, and were traced by reading. |
+| [Open finds](open-finds-without-a-test.md) | The finds that are still open and have no test here. |

@@ -134,3 +134,4 @@
 | [Taken links](what-took-a-leavers-link.md) | Other work took the leavers' links around a fault. |
 | [TE1, TE6, TC5](te1-te6-tc5-holes-in-the-new-release-rule.md) | Holes that remained after the fixes of CP1 and CP9. |
 | [G8, E1](g8-a-returning-rack-lost-its-last-step.md) | A step was adopted in one rack, and a returning rack lost its last step. |
+| [G2, TC8, TE8](g2-tc8-te8-three-lost-hand-overs.md) | Three lost hand-overs, whose fixes wait as a patch. |

@@ -11,3 +11,5 @@
 **Tests.** `a_receiver_that_is_slow_to_list_is_used_if_the_quick_one_is_full`, the next one in `releases.rs`, and `a_host_that_returns_empty_is_not_ready_while_its_partner_stands_still`.
 
 **Cost.** A stable host that cannot be called delays a hand-over's second inventory, though not its first copies.
+
+**TE6 is still open.** Its simulated scene holds, but the tester's case on real processes still loses the job: the leaver exits after 0.1 s. By reading, only the leaver's copy is marked as damaged there, so nobody rereads the other. A leaver's damaged copy should make that one unconfirmed.

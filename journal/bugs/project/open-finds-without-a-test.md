@@ -1,0 +1,31 @@
+# Open finds that have no test here yet
+
+**Found by** independent testers, which were models, on the unchanged program. Each still needs a fix, or else an expected failure and an item among [the known issues](../../../docs/known-issues.md).
+Those of the second table were shown on `4a595146`, and have not been run again.
+
+## Left by recent fixes
+
+| Id | What happens | What is known |
+|---|---|---|
+| TE6 | A leaver exits although both copies of a shard are damaged in different chunks, and the job is lost. | [A fix](../saving/te1-te6-tc5-holes-in-the-new-release-rule.md) passes in the simulator and not on real processes. Probably only the leaver's copy is marked, so nobody rereads the other. |
+| Seeds | 15 of 1,000 seeds of `sim --notices` from 10000 on lose something at the deadline, and 8 of those the newest state. | No host exits early in them. Files are [shared out unevenly or sent twice](../../decisions/saving/letting-a-host-go.md). |
+| TC8b | Repair and a drain never list a last holder whose syncs take 10 s. | The [waiting patch](../saving/g2-tc8-te8-three-lost-hand-overs.md) is about its notice. |
+| TF9b | After a refused deletion and a confirmed `resume`, an old store answers 404 while the order's holders are paused. | `status` should ask whether the record is witnessed. |
+| TF2 | In a pool of two, an order that got 503 is shown as confirmed, and later goes back. | Seeds 88040 and 88315 of 400 show the like for a token. The fallback to the head in `find_confirmed` is suspected. |
+| Ballots | A server on another store that has got its ballot may write to one disk beside a live leader. | This is from reading. Disks enforce no promise, and the exhaustive model has one term at a time. |
+| TA4 | `Trimtab-Revision` gives no 409 after the whole pool was rolled back. | It was not run again under ballots. |
+| TA2 | One spot host halves a job's estimate although both copies go to stable hosts, so a user passes a cap on disk. | `placement/saving.rs` spreads the copies over all hosts. |
+| TB1 | After a peer freezes, what an unsaved step printed is shown as a saved step's. | An aborted generation leaves its output in the warm engine. |
+
+## Not yet worked on
+
+| Ids | Subject |
+|---|---|
+| PU1 to PU21, CN18, RS6 | `data prepare` trains on the wrong text or mask in twelve ways, an epoch repeats or skips sequences, and exports lack parts of their base. |
+| CN1, CN17, RC1, RC2, RC16 | An owner can enlarge a reservation, and one is not met on hosts of two sizes. |
+| CN2, CN6, CN9, CN10, CN12, CN13, RC3, RC6 to RC9 | Forks, equal files, more copies and revoked users pass the bounds on disk, and sound jobs wait for good. |
+| OP4, OP5 | An admitted job stalls while it is archived, or at its last step. |
+| OP7 to OP12 | The fleet guide's commands on Slurm, a prune's leftovers, a dry run that upgrades a pool, and a moved base. |
+| CN3, CN19, DH1 to DH7 | A sound job is shown as stalled after `save.every` is raised, and the figures of progress and of changes are wrong. |
+| CN7, CN20, CN21, RS5 | Sweeps and forks that are refused, cancelled or shown wrongly. |
+| RP3, LM7, MA1, MA2, MA6, MA7 | Hosts pass 1.3 times the mean load, and experts serve late on 128 machines. |
