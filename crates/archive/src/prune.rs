@@ -1,9 +1,9 @@
 //! Deletes what later indices have superseded. Servers may go on writing meanwhile.
 //!
 //! Invariants:
-//! - An index goes only if those that stay give its kept steps, its last step if its job had ended, its history, its marks and
-//!   the hosts that its pool may yet find faulty, and only once all of their files have been read back intact. It gives way only
-//!   to indices that rank before it, so two prunes never remove each other's reasons.
+//! - An index goes only if those that stay give its kept steps, its last step if its job had ended, its history and its marks,
+//!   and only once all of their files have been read back intact. It gives way only to indices that rank before it, so two
+//!   prunes never remove each other's reasons.
 //! - Equal weights never make one run stand for another. The last index of a branch stays, unless another has its history.
 //! - Indices go before their files, so a prune can be killed at any point.
 //! - A file is first set aside, where readers find it and writers do not. It is deleted only if no index leads to it after that.
@@ -21,10 +21,10 @@ use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind};
+use trimtab_checkpoint::saved::Manifest;
 use trimtab_checkpoint::saved::pieces::pieces;
-use trimtab_checkpoint::saved::{Contribution, Manifest};
-use trimtab_checkpoint::{HostId, JobId};
 use trimtab_coordinator::{DesiredState, Marks};
 use utoipa::ToSchema;
 
@@ -459,29 +459,9 @@ struct Given {
     /// Those of them that no other branch has gone on from.
     ends: Vec<(Origin, Manifest)>,
     marks: Marks,
-    /// By pool and host, the contributions for which a later finding would mark the job.
-    contributions: BTreeMap<(String, HostId), Vec<Contribution>>,
 }
 
 impl Given {
-    /// Returns whether a later finding could mark `entry` where it would mark no index that stays, or from an earlier step.
-    fn add_contributors(&mut self, Entry { index, manifest, .. }: &Entry) -> bool {
-        let own = manifest.as_ref().filter(|it| !index.submission.marks.is_foreign(it.step));
-        let (Some(pool), Some(manifest)) = (&index.pool, own) else { return false };
-        let mut gives_more = false;
-        for (host, joined) in &manifest.contributors {
-            let known = self.contributions.entry((pool.clone(), host.clone())).or_default();
-            let covers = |it: &Contribution| {
-                it.after_step <= joined.after_step && it.times_quarantined <= joined.times_quarantined
-            };
-            if !known.iter().any(covers) {
-                known.push(*joined);
-                gives_more = true;
-            }
-        }
-        gives_more
-    }
-
     /// Whether no index that stays has gone on from `entry`. Between branches, only the hash chain shows that.
     async fn ends_a_branch(&mut self, archive: &Archive, entry: &Entry) -> Result<bool, ArchiveError> {
         let (origin, manifest) = (entry.index.origin(), entry.manifest.as_ref().expect("its state was read"));
@@ -513,9 +493,8 @@ impl Given {
         });
         let marks = self.marks.clone();
         self.marks.merge(&index.submission.marks);
-        let adds_to_marks = self.add_contributors(entry) || self.marks != marks;
         let steps = self.steps.entry(index.submission.submitted_at.to_bits()).or_default();
-        let gives_more = ends_a_branch || fills_a_gap || adds_to_marks || !lasting.is_subset(steps);
+        let gives_more = ends_a_branch || fills_a_gap || self.marks != marks || !lasting.is_subset(steps);
         if gives_more {
             let pieces = entry.manifest.iter().flat_map(pieces);
             let gaps = pieces.filter(|piece| index.lost.contains(&piece.file));

@@ -300,10 +300,6 @@ fn churn(seed: u64, phase_ms_max: u64) {
     let records = line.run(2, |cluster| {
         for _ in 0..20 {
             cluster.wait(phase_ms_max * PHASES_PER_PASS * rng.within(40..=60) / 100);
-            // A pass whose line is still filling may begin again, and its record then counts all of it.
-            cluster.poll_until("the line is full", 100, |it| {
-                it.pass_age_ms() > phase_ms_max * PHASES_PER_PASS / 5
-            });
             if cluster.committed_step() >= Some(2) {
                 return;
             }

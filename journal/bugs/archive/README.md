@@ -79,6 +79,6 @@
 | [OP1, OP2, RC13](op1-op2-rc13-leftovers-of-a-restore.md) | The leftovers of a failed restore replaced or blocked a later job. |
 | [TC1](tc1-a-host-that-leaves-in-its-first-step.md) | A host that left in its first step was no contributor, so its job was never marked. |
 | [TC2](tc2-a-fork-from-before-a-dispute.md) | A fork that was made before a dispute never got its parent's mark. |
-| [TC3](tc3-a-prune-before-a-finding.md) | A prune removed the only index that a later finding could mark. |
+| [TC3](tc3-a-prune-before-a-finding.md) | A prune removed the only index that a later finding could mark (open). |
 | [TC4](tc4-a-faulty-machine-under-another-id.md) | A quarantined spot machine trains again under another id. |
 | [TC6](tc6-a-third-failed-checksum.md) | The third host to fail a checksum in one job got no probation, and marked no other job. |

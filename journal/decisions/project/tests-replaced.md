@@ -1099,13 +1099,12 @@ It also accepted the unchecked changes to the tests of equal files, of memory an
 
 ## After the fixes of notices and of kept work
 
-A reviewer, a model, objected to the first form of the first row, and asked for the second and third. The rest await a review by someone else.
+A reviewer, a model, objected to the first form of the first row, and asked for the second and third. [Another reviewer](tests-changed-with-the-five-rules.md) checked the rest.
 
 | Test | Change | Reason |
 |---|---|---|
 | The counts in `outliving.rs` | A step 5 that was computed again in full is left out of the sum, but only if the script has seen it begin while step 4 was unsaved, and the job restart after that. | The record used to say 0 for such a step, which was [a bug](../../bugs/step/lm1-rp7-a-step-of-two-passes-never-ends.md). |
 | `random_jobs_keep_their_digest_whichever_hosts_are_lost_or_suspected_and_whenever` | It has its first two fates again. The form with notices is `so_they_do_if_some_of_those_hosts_have_a_notice`. | Notices had made its load gentler. |
 | `the_digests_are_the_same_if_the_pass_ends_first_or_cannot_go_on` | A kill in its first scene must leave the pass going on, unless the victim is an only replica. | Its first form asserted that. |
-| `steps_are_saved_although_every_pass_has_a_change` | It strikes only once a fifth of a pass has gone by. | A pass that loses a host while its line fills begins again by design, and its record then counts all of it. |
 | `sums_that_leave_a_replica_too_early_get_their_step_refused` | None. We tried its first planted fault again, one visit early, and seed 0 then broke no promise. | By our reading, a host learns its count of visits only after all have ended, so that fault can cut off only postponed gradients. |
 | `nor_does_one_that_outlasts_the_slowest_hosts_task` | None. The simulator's long tasks no longer count as a deadlock. | A real task counts as computing. |

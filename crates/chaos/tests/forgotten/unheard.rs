@@ -39,7 +39,7 @@ fn a_resume_removes_no_part_of_a_step_until_the_emptied_hosts_are_forgotten() {
 }
 
 /// The stable hosts only store, and the job has shown step 20.
-fn with_spot_hosts(stable: usize, script: impl FnOnce(&mut Scripted<'_>)) {
+fn with_spot_hosts(stable: usize, script: impl FnOnce(&mut Scripted<'_>) -> u64) {
     let host_count = stable + 2;
     let mut scenario = Scenario { hosts_wanted: 2, spot_hosts: 2, ..Scenario::clean(0) };
     scenario.layout = Layout { host_count, racks: host_count, copies: 2, ..scenario.layout };
@@ -49,9 +49,12 @@ fn with_spot_hosts(stable: usize, script: impl FnOnce(&mut Scripted<'_>)) {
         restart_all_but(cluster, &[]);
         await_shown(cluster, 20);
         assert_eq!(cluster.violations, []);
-        script(cluster);
+        let wiped_step = script(cluster);
         // A record that is rebuilt looks like a commit, and the script has wiped the stable copies of its step.
-        cluster.violations.retain(|it| !it.detail.ends_with("on no stable host"));
+        let wiped = format!(", step {wiped_step} has ");
+        cluster
+            .violations
+            .retain(|it| !(it.detail.contains(&wiped) && it.detail.ends_with("on no stable host")));
     });
 }
 
@@ -80,6 +83,7 @@ fn a_new_leader_gives_no_step_up_that_a_silent_spot_host_has() {
             start_all_but(cluster, &[]);
             await_shown(cluster, shown + 2);
             assert_not_set_back(cluster, since_s, shown, false);
+            step
         });
     }
 }
@@ -90,11 +94,13 @@ fn an_order_that_one_stable_host_and_the_spot_hosts_confirmed_outlives_that_disk
         assert!(order(cluster, "job", DesiredState::Pause));
         cluster.disrupt(&[0], Disruption::Kill);
         assert!(cluster.ask(LIMIT_MS, |leader| set_max_hosts(leader, 2)).is_some());
+        let step = cluster.committed_step().unwrap();
         crash(cluster, Files::new());
         cluster.replace_files(1, Files::new());
         start_all_but(cluster, &[2, 3]);
         assert!(cluster.ask(LIMIT_MS, max_hosts).is_none_or(|hosts| hosts == Some(2)));
         start_all_but(cluster, &[]);
         assert_eq!(cluster.ask(LIMIT_MS, max_hosts), Some(Some(2)));
+        step
     });
 }

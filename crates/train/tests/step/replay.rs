@@ -147,8 +147,7 @@ impl<'a> Pool<'a> {
                     if !open.is_open() {
                         break;
                     }
-                    // The steward stays until it is lost.
-                    let ranks = leavers.iter().map(|it| it.0).filter(|&it| it != 0).collect();
+                    let ranks = leavers.iter().map(|it| it.0).collect();
                     open.ask_to_leave(Notices { step: Some(1), ranks, may_end_in_time: false });
                     open.leave_out(&Vec::from_iter(out.iter().map(|it| it.0).filter(|&it| it != rank)));
                 }
