@@ -109,7 +109,7 @@ fn pipelines_of_whole_layers_pass() {
     LazyLock::force(&SIMULATOR);
     let run = |seed: u64| {
         let mut outcome = SIMULATOR.run_scenario(seed, &on_whole_layers(seed), &Targets::new());
-        outcome.violations.retain(|it| seed != SEED_OF_A_SHORT_STAY || it.promise != Promise::HostsLevel);
+        outcome.violations.retain(|it| seed != SEED_OF_A_SHORT_STAY || it.detail != SHORT_STAY);
         assert_eq!(outcome.violations, [], "seed {seed}");
         outcome.saw_a_pipeline
     };
@@ -117,8 +117,9 @@ fn pipelines_of_whole_layers_pass() {
     assert!((0..16u64).into_par_iter().filter(|&seed| run(seed)).count() >= 8);
 }
 
-/// Its load is judged by the next test, and all else by the one above.
+/// The next test shows this one violation of this seed, and the one above judges all else.
 const SEED_OF_A_SHORT_STAY: u64 = 2;
+const SHORT_STAY: &str = r#"Busiest { ratio: 1.3125, host: "h5", layer: None, from_step: 1 }"#;
 
 /// A known issue.
 #[test]

@@ -7,6 +7,7 @@ Four changes loosen a fault test and must be restored. Three more leave a gap th
 
 **One more change came afterwards.** The fixes moved the draws of `pipelines_of_whole_layers_pass`, and its seed 2 then showed an open bug: a host had 1.3125 times the mean load in its only step, which no fault touched.
 We did not fix that, since the proposed change to dealing moves every other seed too. The seed stays, and is judged on every other promise. Its load alone is now an expected failure, `a_host_that_is_lost_after_one_step_without_a_fault_was_level`, which fails CI as soon as the seed holds again.
+A third reviewer, a model, found the four restorations right, and asked that only this very ratio, host and step be excused, which is now so. It also objected that the test was right and that the system is not fixed. That objection stands, and nobody has found the commit that moved this seed's draws.
 
 ## Must be restored
 
