@@ -109,6 +109,8 @@ fn links_that_die_in_mid_job_stall_it_once() {
 #[test]
 fn nobody_is_left_out_for_a_link_that_was_silent_for_a_while_and_passes_its_probes() {
     on_a_running_job(HOSTS, &[], |cluster| {
+        // Until its steps have been timed, a job that stands still is probed at once, and those probes would fail.
+        cluster.wait(10_000);
         let (link, from_s) = (between(&[5], &[6]), cluster.now_s());
         cluster.cut(&link);
         cluster.wait(7500);

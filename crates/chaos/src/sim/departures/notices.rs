@@ -387,8 +387,12 @@ impl Notices<'_, '_> {
     fn take_disk(&mut self, host: Node, ends_s: f64) -> Result<(), Violation> {
         self.deadlines_s.remove(&host);
         // A further host may have been told to leave in the moment of its notice.
-        let gone =
-            |other: Node| other == host || self.leavers.contains(&other) && self.leavers.contains(&host);
+        // A leader that was cut off may not have heard a fellow's notice yet. That one's files are checked at its own exit.
+        let may_be_unheard = |other: Node| {
+            self.overlaps.contains(&Overlap::ServersCutOff) && self.deadlines_s.contains_key(&other)
+        };
+        let is_fellow = |other: Node| self.leavers.contains(&other) && self.leavers.contains(&host);
+        let gone = |other: Node| other == host || is_fellow(other) && !may_be_unheard(other);
         if self.cluster.now_s() + 1e-6 < ends_s {
             let (files, when) = (self.cluster.files(host), format!("when h{host} exited early"));
             self.check(Extent::Everything, |it| files.contains_key(&it.to_string()), |it| !gone(it), &when)?;
