@@ -11,6 +11,7 @@ use trimtab_checkpoint::sabotage::{Bug, plant};
 const SEEDS: u64 = 60;
 /// A planted bug must show within this many seeds.
 const SEEDS_TO_CATCH: u64 = 1000;
+const SEEDS_AT_ONCE: u64 = 40;
 
 static SIMULATOR: LazyLock<Simulator> = LazyLock::new(|| Simulator::new().unwrap());
 
@@ -29,9 +30,12 @@ fn nothing_is_lost_that_the_links_could_have_carried() {
 }
 
 fn assert_loses_a_file(bug: Bug) {
+    LazyLock::force(&SIMULATOR);
     let is_a_loss = |violation: &Violation| violation.detail.contains("no host that stays has");
     let catch = |seed| Some((seed, run(seed, Some(bug)).into_iter().find(is_a_loss)?));
-    let (seed, violation) = (0..SEEDS_TO_CATCH).find_map(catch).expect("the bug went unnoticed");
+    let among = |first: u64| (first..first + SEEDS_AT_ONCE).into_par_iter().find_map_first(catch);
+    let mut firsts = (0..SEEDS_TO_CATCH).step_by(SEEDS_AT_ONCE as usize);
+    let (seed, violation) = firsts.find_map(among).expect("the bug went unnoticed");
     println!("{bug:?} is caught by seed {seed}: {violation}");
     assert_eq!(run(seed, None), [], "the seed fails without the bug too");
 }

@@ -9,6 +9,16 @@ Four changes loosen a fault test and must be restored. Three more leave a gap th
 We did not fix that, since the proposed change to dealing moves every other seed too. The seed stays, and is judged on every other promise. Its load alone is now an expected failure, `a_host_that_is_lost_after_one_step_without_a_fault_was_level`, which fails CI as soon as the seed holds again.
 A third reviewer, a model, found the four restorations right, and asked that only this very ratio, host and step be excused, which is now so. It also objected that the test was right and that the system is not fixed. That objection stands, and nobody has found the commit that moved this seed's draws.
 
+**Three more came when all fixes first ran together.** The reviewers above have not seen them.
+
+| Test | What failed | Change |
+|---|---|---|
+| The checker of `sim --notices` | In seed 36 the servers were cut off, and the leader let one leaver go onto another whose notice it had not yet heard. That one had every file, and 24 s left. The checker counted it as gone. | If the servers were cut off, a fellow leaver that still runs counts as staying at another's early exit. Its own exit and the end of all notices are judged as before. This is looser for those seeds. A listing that carried the notice would let the leader know. |
+| `nobody_is_left_out_for_a_link_that_was_silent_for_a_while_and_passes_its_probes` | Its link was cut after the first step. By its log and the code, probes had begun early because no step had been timed, and they failed, so the host was rightly left out. | It waits 10 s before the cut, so that the probes begin after the report. Its cut and its assertions are the same. |
+| `a_job_leaves_slow_disks_in_time_although_only_its_own_process_waits_for_one` | This expected failure searched its seeds for over ten minutes. | Seed 460, which shows the bug, comes second. All others stay. |
+
+The planted bug of history before state is now first caught by seed 407, so that search takes 40 seeds at a time.
+
 ## Must be restored
 
 | Test | Change | Verdict |
