@@ -5,6 +5,7 @@ use std::sync::Arc;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use trimtab_checkpoint::files::File;
+use trimtab_checkpoint::saved::Contribution;
 use trimtab_checkpoint::saved::{Chunk, Manifest, Shard};
 use trimtab_coordinator::Submission;
 use trimtab_job::{Job, JobSpec};
@@ -85,9 +86,7 @@ async fn a_kept_step_does_not_give_way_to_a_copy_that_has_lost_its_frozen_weight
     }
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "it has no mark")]
 async fn a_finding_after_a_prune_marks_a_job_that_another_pool_has_archived_again() {
     let mut scene = Scene::new(Archive::on("memory", InMemory::new())).await;
     let frozen = scene.frozen_shard("first");
@@ -112,7 +111,7 @@ async fn a_finding_after_a_prune_marks_a_job_that_another_pool_has_archived_agai
     for entry in scene.archive.entries(&catalog, Lineage::default(), 5).await.unwrap() {
         marks.merge(&entry.index.submission.marks);
     }
-    assert!(!marks.is_empty(), "it has no mark");
+    assert!(!marks.is_empty());
 }
 
 #[tokio::test]

@@ -10,5 +10,5 @@
 
 **Cost.** The archive keeps one more index, with its steps, for each pool that has trained the job.
 
-**The prune's part was undone,** and waits as [a patch](tc3-a-prune-keeps-contributors.patch). With it, a prune no longer removed the step of a pool that another had overtaken, and two fault tests of killed and stopped prunes lost their scene. The first test above is now expected to fail.
+**The prune's part was undone,** and waits as [a patch](tc3-a-prune-keeps-contributors.patch). With it, a prune no longer removed the step of a pool that another had overtaken, and two fault tests of killed and stopped prunes lost their scene. The first test above passes without the patch too, so it never showed this bug, and no test here does.
 A better fix would keep the contributors without the step's files. The part about a job that returns to its pool stays.

@@ -15,6 +15,8 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 | Ballots | A server on another store that has got its ballot may write to one disk beside a live leader. | This is from reading. Disks enforce no promise, and the exhaustive model has one term at a time. |
 | TA4 | `Trimtab-Revision` gives no 409 after the whole pool was rolled back. | It was not run again under ballots. |
 | TA2 | One spot host halves a job's estimate although both copies go to stable hosts, so a user passes a cap on disk. | `placement/saving.rs` spreads the copies over all hosts. |
+| TC3 | After a prune, a restored job is not marked for a host that its first pool finds faulty later. | [Its fix was undone](../archive/tc3-a-prune-before-a-finding.md). |
+| Notices | A leader that was cut off lets one leaver go onto another whose notice it has not heard yet. | Seed 36 of `sim --notices` showed it until [its checker was changed](../../decisions/project/tests-changed-with-the-five-rules.md). |
 | TG1 to TG4 | On whole layers, a needed host's notice costs the step if another host leaves or dies too, and is waited out in vain in a long first step. | [The entry](../step/rp4-a-notice-to-a-host-that-the-pass-needs.md) has the causes. |
 | TB1 | After a peer freezes, what an unsaved step printed is shown as a saved step's. | An aborted generation leaves its output in the warm engine. |
 

@@ -87,3 +87,4 @@
 | [In a client](unconfined-code-in-a-client.md) | `submit` ran a model's code without a sandbox, unasked. |
 | [CN14, CN15](cn14-cn15-wrong-steps-in-silence.md) | Own models with a global stack, or with a gradient of their own, saved wrong steps in silence. |
 | [CN8, CN16](cn8-cn16-routers-under-peft.md) | A steered router that PEFT copied counted padding, and one that it wrapped crashed. |
+| [Varying](a-varying-model-was-said-to-mix.md) | A model that varies was said to mix sequences. |

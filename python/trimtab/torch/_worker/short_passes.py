@@ -61,17 +61,23 @@ def refuse_mixing(worker: Worker, step: int, is_training: bool, text_BS: Tensor 
     """Fails unless two sequences give the same together as one by one. They are cut from `text_BS`, or are random."""
     with leaving_nothing(worker):
         difference = _lasting_difference(worker, step, is_training, text_BS)
-        if difference and _varies(worker, step, is_training, short_tokens(worker, step, 0, text_BS)):
-            raise UnsupportedModel(
-                f"the model is not reproducible: in step {step}, the same input gave two different results. It may draw "
-                "randomness only from torch's own generator, and must not depend on the time, the process or earlier calls"
-            )
     if difference:
+        _refuse_varying(worker, step, is_training, text_BS)
         raise UnsupportedModel(
             f"the model or its loss mixes sequences in {'' if is_training else 'the evaluation after '}step {step}, or "
             f"is not linear in the gradient: {difference} if a batch is cut into chunks. A host sees only some "
             "sequences. For a term over the batch, use trimtab.torch.add_loss"
         )
+
+
+def _refuse_varying(worker: Worker, step: int, is_training: bool, text_BS: Tensor | None) -> None:
+    """A model that does not repeat itself differs in any comparison, and must not be said to mix sequences."""
+    with leaving_nothing(worker):
+        if _varies(worker, step, is_training, short_tokens(worker, step, 0, text_BS)):
+            raise UnsupportedModel(
+                f"the model is not reproducible: in step {step}, the same input gave two different results. It may draw "
+                "randomness only from torch's own generator, and must not depend on the time, the process or earlier calls"
+            )
 
 
 def is_sampled(step: int) -> bool:
@@ -109,6 +115,7 @@ def refuse_mixing_among_many(worker: Worker, step: int, is_training: bool, text_
         if difference(0, None) and all(difference(it, halves) for it in range(1, ATTEMPTS)):
             found = difference(0, halves)
     if found:
+        _refuse_varying(worker, step, is_training, text_BS)
         raise mixes_sequences(step, is_training, f"{found} if a sequence is one of {count}")
 
 
@@ -122,6 +129,7 @@ def refuse_mixed_gradients(worker: Worker, step: int, text_BS: Tensor) -> None:
     with contextlib.suppress(Exception), leaving_nothing(worker):
         found = count > 2 and _lasting_difference(worker, step, True, text_BS, count)
     if found:
+        _refuse_varying(worker, step, True, text_BS)
         raise mixes_sequences(step, True, f"{found} if {count} sequences are cut into halves")
 
 
