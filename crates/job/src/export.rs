@@ -213,11 +213,9 @@ fn plan_of_model(
     let first_bias = tensors.len() - if job.spec.absorbs_bias() { 0 } else { chunks.controllers().len() };
     // Those in f32 come first, where they are aligned whatever the other tensors' sizes are.
     let mut parts = [ExportDtype::F32, dtype].map(|it| (it, TensorList::new(), Vec::<Range<usize>>::new()));
-    let mut end = 0;
+    let (exact, mut end) = (job.spec.exact_tensors(job.vocab)?, 0);
     for (index, (name, shape)) in tensors.into_iter().enumerate() {
-        // Small differences of their values choose the experts.
-        let stays_exact =
-            dtype == ExportDtype::F32 || index >= first_bias || job.spec.is_router(&name, &shape);
+        let stays_exact = dtype == ExportDtype::F32 || index >= first_bias || exact.contains(&name);
         let (_, tensors, ranges) = &mut parts[usize::from(!stays_exact)];
         let start = end;
         end += shape.iter().product::<usize>();

@@ -12,6 +12,7 @@ use toml::Value;
 use trimtab_data::pretrained::TEMPLATES_FOLDER;
 use trimtab_data::{DataRoots, Dataset, Opener, canonical_s3_url, is_s3};
 use trimtab_model::hugging_face::plain_config;
+use trimtab_model::torch::STOCK_CODE;
 use trimtab_model::weights::{
     AdaptedFolder, AdapterFolder, BaseModel, FolderFile, ModelFolder, OpenFile, TensorList, UntrainedFile,
     with_twin_experts,
@@ -88,8 +89,13 @@ impl JobSpec {
         // A value that means what the usual one does is also written like it.
         self.model.frozen_in_f32 =
             self.model.frozen_in_f32.filter(|it| *it != usual.unwrap_or_default()).or(usual);
+        self.base.iter_mut().for_each(|base| base.move_to(&init.path));
         self.init = Some(init);
         Ok(())
+    }
+
+    fn is_stock(&self) -> bool {
+        self.model.code.as_ref().is_some_and(|it| it.as_os_str() == STOCK_CODE)
     }
 
     /// The tensors of the folder at `path` that are not trained, unless exports are of another class than its `config` names.
@@ -131,7 +137,7 @@ impl Job {
         let init = self.spec.init.as_ref().filter(|_| self.spec.base.is_none())?;
         let folder = init.open(&self.spec, self.vocab, &self.opener(roots)).ok()?;
         if let Some(model) = self.spec.own_model().ok()? {
-            model.check_config_of(&folder).ok()?;
+            model.check_config_of(&folder, self.spec.is_stock()).ok()?;
         }
         // Another model of the same sizes may have taken its place.
         let sum = folder.sum(self.spec.tensors_from(&folder, self.vocab).ok()?).ok()?;
@@ -148,10 +154,9 @@ impl Job {
         let stored = self.spec.base.clone().unwrap_or_default();
         let completed = || {
             // A fork has no `[init]`.
-            let path =
-                self.spec.init.as_ref().map(|it| &it.path).or(stored.adapted.as_ref().map(|it| &it.path));
-            let path = path.filter(|_| !stored.has_side_files())?;
-            let folder = ModelFolder::open_with(path, open_file(&self.opener(roots))).ok()?;
+            let path = self.spec.init.as_ref().map(|it| it.path.clone()).or_else(|| stored.folder());
+            let path = path.filter(|_| stored.may_be_incomplete())?;
+            let folder = ModelFolder::open_with(&path, open_file(&self.opener(roots))).ok()?;
             stored.completed_from(self.read_base(&folder, roots)?)
         };
         completed().unwrap_or(stored)
@@ -293,11 +298,16 @@ impl InitConfig {
         let own_model = spec.own_model()?;
         if let Some(model) = &own_model {
             if !is_admitted {
-                model.check_config_of(folder)?;
+                model.check_config_of(folder, spec.is_stock())?;
             }
             model.check_format_of(folder)?;
         }
         let adapter = self.open_adapter(spec, data.vocab(), data.opener())?;
+        if let Some((adapter, layout)) =
+            adapter.as_ref().filter(|_| !is_admitted && reading == Reading::Whole)
+        {
+            adapter.check_copies_of(folder, layout).map_err(JobError::Adapter)?;
+        }
         let of_adapter = adapter.map(|(folder, layout)| folder.sum(&layout, spec.model.experts));
         let mut sum = of_adapter.transpose().map_err(JobError::Adapter)?.unwrap_or_default();
         match reading {

@@ -95,6 +95,7 @@ impl Job {
         if let (Some(init), Some(found)) = (&mut job.spec.init, &found.init) {
             init.path.clone_from(&found.path);
             init.adapter.clone_from(&found.adapter);
+            job.spec.base.iter_mut().for_each(|base| base.move_to(&found.path));
         }
         for (name, path) in &mut job.spec.eval.sets {
             let is_same =

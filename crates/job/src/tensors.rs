@@ -1,5 +1,7 @@
 //! A job's weights as the tensors of a model folder, and reading those that its `[init]` section names.
 
+use std::collections::BTreeSet;
+
 use trimtab_data::Opener;
 use trimtab_model::weights::{
     AdapterFolder, ModelFolder, OwnModel, TensorList, TensorSum, Vector, with_twin_experts,
@@ -23,10 +25,10 @@ impl JobSpec {
             .map_or_else(|| trimtab_model::weights::tensors(&self.model, vocab), |it| it.tensors()))
     }
 
-    /// By the names that transformers gives them, since a job's own model does not say which tensors its routers are.
-    pub(crate) fn is_router(&self, name: &str, shape: &[usize]) -> bool {
-        shape == [self.model.experts, self.model.hidden]
-            && name.split('.').any(|it| it == "gate" || it == "router")
+    /// The names of those that no export rounds, beside the selection biases. Small differences in a router choose the experts.
+    pub(crate) fn exact_tensors(&self, vocab: usize) -> Result<BTreeSet<String>, JobError> {
+        let native = || ModelLayout::new(&self.model, vocab).names_of_exact_tensors();
+        Ok(self.own_model()?.map_or_else(native, |it| it.router_tensors()))
     }
 }
 
@@ -140,8 +142,8 @@ impl Import {
     }
 
     /// For a job that began from an export whose routers were rounded, and which has been made again since.
-    pub fn with_rounded_routers(self) -> Self {
-        Self { folder: self.folder.with_rounded(&self.changes.routers), ..self }
+    pub fn with_rounded_routers(self, routers: Routers) -> Self {
+        Self { folder: self.folder.with_rounded(&self.changes.rounded_for(routers)), ..self }
     }
 
     /// Fills `values` with those of `vector` from index `start` on.

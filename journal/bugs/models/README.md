@@ -49,3 +49,9 @@
 | [OU9, OU10](ou9-ou10-keys-of-other-readers.md) | transformers 4 and vLLM computed another model from an export. |
 | [What an export lost](what-an-export-lost-of-its-base.md) | An export lost its base's BOS token and side files, and gained tensors of zeros. |
 | [Further templates](further-chat-templates.md) | An export lost a chat template such as `rag`. |
+| [PU14, PU15](pu14-pu15-pefts-spellings.md) | Adapters of PEFT with new tokens or a tied embedding were refused. |
+| [PU16, PU17](pu16-pu17-the-older-key-of-rope.md) | transformers 4 stretched a gpt-oss's RoPE, and an edit of Qwen3.5's did nothing. |
+| [PU18, PU19](pu18-pu19-settings-that-an-export-lost.md) | An export lost a stop token and settings of the tokenizer. |
+| [PU20, G32](pu20-g32-parts-of-routers-in-bf16.md) | `--dtype bf16` rounded parts of routers. |
+| [PU21](pu21-a-config-that-its-class-respells.md) | The PyTorch engine refused Gemma 4 as it is published. |
+| [OP12, G15](op12-g15-a-base-that-has-moved.md) | An export looked for its base in the old place. |

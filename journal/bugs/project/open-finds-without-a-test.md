@@ -24,11 +24,11 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 
 | Ids | Subject |
 |---|---|
-| PU1 to PU21, CN18, RS6 | `data prepare` trains on the wrong text or mask in twelve ways, an epoch repeats or skips sequences, and exports lack parts of their base. |
+| PU1 to PU13, CN18, RS6 | `data prepare` trains on the wrong text or mask in twelve ways, and an epoch repeats or skips sequences. |
 | CN1, CN17, RC1, RC2, RC16 | An owner can enlarge a reservation, and one is not met on hosts of two sizes. |
 | CN2, CN6, CN9, CN10, CN12, CN13, RC3, RC6 to RC9 | Forks, equal files, more copies and revoked users pass the bounds on disk, and sound jobs wait for good. |
 | OP4, OP5 | An admitted job stalls while it is archived, or at its last step. |
-| OP7 to OP12 | The fleet guide's commands on Slurm, a prune's leftovers, a dry run that upgrades a pool, and a moved base. |
+| OP7 to OP11 | The fleet guide's commands on Slurm, a prune's leftovers, and a dry run that upgrades a pool. |
 | CN3, CN19, DH1 to DH7 | A sound job is shown as stalled after `save.every` is raised, and the figures of progress and of changes are wrong. |
 | CN7, CN20, CN21, RS5 | Sweeps and forks that are refused, cancelled or shown wrongly. |
 | RP3, LM7, MA1, MA2, MA6, MA7 | Hosts pass 1.3 times the mean load, and experts serve late on 128 machines. |

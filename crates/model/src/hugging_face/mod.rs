@@ -10,7 +10,7 @@ mod tests;
 use serde_json::{Value, json};
 
 use crate::{Family, ModelConfig};
-pub use other_readers::{add_keys_of_other_readers, setting_that_vllm_ignores};
+pub use other_readers::{add_keys_of_other_readers, setting_that_a_reader_ignores};
 pub use quantization::{READABLE_WEIGHTS, check_quantization, fp8_block, plain_config, quantization};
 pub(crate) use reader::ConfigReader;
 pub use reader::Unsupported;

@@ -74,7 +74,10 @@ pub(crate) fn rotary_part(rotary_dim: usize, head_dim: usize) -> f64 {
 }
 
 /// transformers 4 ignores `rope_parameters`. This spells the table that counts in the older way too.
-pub(super) fn add_older_keys(keys: &mut Map<String, Value>) {
+///
+/// In transformers 5, a table in `rope_scaling` hides the newer one and any edit of that. So only a class that
+/// `is_in_transformers_4` gets that key. It gets null for no scaling, since its default may be another.
+pub(super) fn add_older_keys(keys: &mut Map<String, Value>, is_in_transformers_4: bool) {
     let table = |name| keys.get(name).and_then(Value::as_object).filter(|it| !it.is_empty()).cloned();
     let older = table("rope_scaling");
     let Some(mut table) = older.clone().or(table("rope_parameters")) else { return };
@@ -88,7 +91,8 @@ pub(super) fn add_older_keys(keys: &mut Map<String, Value>) {
             keys.insert(key.into(), value);
         }
     }
-    if older.is_none() && table.iter().any(|(_, value)| value != "default") {
-        keys.insert("rope_scaling".into(), table.into());
+    if older.is_none() && is_in_transformers_4 {
+        let is_needed = table.iter().any(|(_, value)| value != "default");
+        keys.insert("rope_scaling".into(), json!(is_needed.then_some(table)));
     }
 }

@@ -4,6 +4,8 @@
 //! - Adapters follow all other tensors of their vector, which so keep their places.
 //! - The routed experts of one layer are frozen together, and those of all layers have the same adapters.
 
+use std::collections::BTreeSet;
+
 use glob::Pattern;
 use serde::{Deserialize, Serialize};
 
@@ -120,9 +122,14 @@ impl ModelLayout {
         tensors
     }
 
-    /// The embedding and the head, as far as they are trained.
+    /// The embedding, and the head unless that is tied.
+    pub fn tables(&self) -> impl Iterator<Item = &Tensor> {
+        self.dense_tensors().filter(|tensor| tensor.role == Role::Vocabulary)
+    }
+
+    /// Those, as far as they are trained.
     pub fn trained_tables(&self) -> impl Iterator<Item = &Tensor> {
-        self.dense_tensors().filter(|tensor| tensor.role == Role::Vocabulary && !tensor.is_frozen)
+        self.tables().filter(|tensor| !tensor.is_frozen)
     }
 
     /// Whether the head is the embedding.
@@ -138,6 +145,18 @@ impl ModelLayout {
     /// The tensors that [`FrozenInF32::Routers`] covers.
     pub fn sensitive_tensors(&self) -> impl Iterator<Item = &Tensor> {
         self.dense_tensors().filter(|tensor| tensor.is_sensitive())
+    }
+
+    /// The names of those, and of all else in the routers' modules, such as a bias or a scale.
+    pub fn names_of_exact_tensors(&self) -> BTreeSet<String> {
+        let module_of = |router: &Tensor| {
+            let inner = self.names.router.split_once('.').map_or(0, |(_, inner)| inner.len() + 1);
+            router.name[..router.name.len() - "weight".len() - inner].to_owned()
+        };
+        let modules = Vec::from_iter(self.routers().map(module_of));
+        let is_exact =
+            |it: &&Tensor| it.is_sensitive() || modules.iter().any(|module| it.name.starts_with(module));
+        self.dense_tensors().filter(is_exact).map(|it| it.name.clone()).collect()
     }
 
     /// The routers' matrices.
@@ -197,8 +216,7 @@ impl ModelLayout {
         if let Some(target) =
             lora.targets.iter().flatten().find(|it| !modules.iter().any(|module| names(it, module)))
         {
-            let known =
-                std::collections::BTreeSet::from_iter(modules.iter().filter_map(|it| it.rsplit('.').next()));
+            let known = BTreeSet::from_iter(modules.iter().filter_map(|it| it.rsplit('.').next()));
             let known = Vec::from_iter(known).join(", ");
             let remedy = match target.rsplit('.').next() {
                 Some(EMBEDDING | HEAD) => {

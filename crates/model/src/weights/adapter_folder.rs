@@ -11,11 +11,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde_json::Value;
+use trimtab_numerics::tiles;
 
+use super::import::READ_VALUES;
 use super::{
     AdapterGroup, ExportFile, FolderError, ModelFolder, OpenFile, TensorList, TensorSum, name_in_peft,
 };
-use crate::{ChunkId, LoraConfig, ModelLayout, Role, TensorPart};
+use crate::lora::{EMBEDDING, HEAD};
+use crate::{ChunkId, LoraConfig, ModelLayout, Role, Tensor, TensorPart};
 
 /// These say where adapters are, which the tensors show too, or change nothing in what they compute.
 const IDLE_KEYS: [&str; 19] = [
@@ -41,6 +44,7 @@ const IDLE_KEYS: [&str; 19] = [
 ];
 /// The others also change the base's weights.
 const PLAIN_STARTS: [&str; 3] = ["gaussian", "eva", "orthogonal"];
+const ORIGINAL: &str = ".original_module.";
 const GATE_AND_UP: &str = "gate_up_proj";
 const MERGE: &str = "merge it into its base with PEFT, and start from that model";
 /// Both of a layer's, for two layers.
@@ -87,18 +91,19 @@ impl AdapterFolder {
                 .folder
                 .error(format!("needs lora.rank = {rank} and lora.alpha = {alpha}; set those")));
         }
+        if let Err(error) = model.check_targets(&self.lora) {
+            return Err(self.folder.error(format!("cannot be trained, since {error}; or {MERGE}")));
+        }
         let of_experts =
             (1..model.stages.len()).map(|stage| AdapterGroup::of_experts(model, stage - 1, experts));
         let groups =
             (0..model.stages.len()).map(|stage| AdapterGroup::of_stage(model, stage)).chain(of_experts);
         let ours = BTreeSet::from_iter(groups.flat_map(|group| group.tensors()).chain(self.tables(model)));
         let mut theirs = BTreeSet::from_iter(self.folder.described().map(|(name, shape, _)| (name, shape)));
+        theirs.retain(|(name, _)| self.copied_table(name, model).is_none());
         let saved = &self.lora.modules_to_save;
-        if !saved.is_empty() && model.has_tied_head() {
-            if !self.keeps_tie {
-                return Err(self.folder.error(format!("has untied the head from the embedding; {MERGE}")));
-            }
-            theirs.retain(|(name, _)| *name != name_in_peft("lm_head.weight"));
+        if !saved.is_empty() && model.has_tied_head() && !self.keeps_tie {
+            return Err(self.folder.error(format!("has untied the head from the embedding; {MERGE}")));
         }
         if !saved.is_empty()
             && self.tables(model).count() < if model.has_tied_head() { 1 } else { saved.len() }
@@ -126,6 +131,46 @@ impl AdapterFolder {
             }
         };
         Err(self.folder.error(format!("{problem}; {remedy}")))
+    }
+
+    /// Fails unless its copies of the embedding and the head are what the job has anyway. PEFT would load them into `base`.
+    pub fn check_copies_of(&self, base: &ModelFolder, model: &ModelLayout) -> Result<(), FolderError> {
+        for (name, shape, _) in self.folder.described() {
+            let Some(table) = self.copied_table(&name, model) else { continue };
+            let (folder, original) = match self.lora.saves(&table.name, model.has_tied_head()) {
+                // Only a model whose adapter is switched off computes with this one.
+                true if name.contains(ORIGINAL) => continue,
+                true => (&self.folder, name_in_peft(&table.name)),
+                false => (base, table.name.clone()),
+            };
+            let mut is_same = shape == table.shape;
+            for piece in tiles(table.shape.iter().product(), READ_VALUES) {
+                let [mut ours, mut theirs] = [(); 2].map(|()| vec![0.0; piece.len()]);
+                if is_same {
+                    folder.read_values(&original, &shape, piece.start, &mut ours)?;
+                    self.folder.read_values(&name, &shape, piece.start, &mut theirs)?;
+                    is_same = ours == theirs;
+                }
+            }
+            if !is_same {
+                return Err(self.folder.error(format!(
+                    "has other values in {name} than {original} has; name the model that it was trained with in init.path, \
+                     after any change of its vocabulary, or {MERGE}"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The table that a tensor repeats. PEFT saves a tied one under both its names, and all of them under several once the
+    /// vocabulary has been resized.
+    fn copied_table<'a>(&self, name: &str, model: &'a ModelLayout) -> Option<&'a Tensor> {
+        let plain = name.replace(ORIGINAL, ".").replace(".modules_to_save.", ".");
+        let is_tied_head = model.has_tied_head() && plain == name_in_peft("lm_head.weight");
+        let table = model.tables().find(|it| is_tied_head || name_in_peft(&it.name) == plain)?;
+        let is_read =
+            self.lora.saves(&table.name, model.has_tied_head()) && name == name_in_peft(&table.name);
+        (!is_read).then_some(table)
     }
 
     /// The trained embedding and head, as far as it replaces those of the base.
@@ -254,8 +299,11 @@ fn lora_of(config: &Value, folder: &ModelFolder) -> Result<LoraConfig, String> {
     }
     let saved: Option<Vec<String>> =
         serde_json::from_value(config["modules_to_save"].clone()).map_err(|_| refuse("modules_to_save"))?;
-    let saved =
-        BTreeSet::from_iter(saved.iter().flatten().map(|it| it.trim_start_matches("model.").to_owned()));
+    // PEFT takes any end of a module's path, and an entry that names no module of the model does nothing.
+    let has = |module: &str| folder.described().any(|(name, ..)| name.split('.').any(|it| it == module));
+    let is_saved = |module: &&str| [EMBEDDING, HEAD].contains(module) || has(module);
+    let saved = saved.iter().flatten().filter_map(|it| it.rsplit('.').next()).filter(is_saved);
+    let saved = BTreeSet::from_iter(saved.map(str::to_owned));
     let lora = LoraConfig {
         modules_to_save: saved.into_iter().collect(),
         rank,

@@ -16,7 +16,9 @@ use crate::weights::export::pretty;
 use crate::weights::same_config::scales_rope;
 use crate::weights::side_files::SideFiles;
 use crate::weights::untrained::PREDICTION_KEYS;
-use crate::weights::{ExportFile, FolderError, ModelFolder, OpenFile, UntrainedFile, parse_json};
+use crate::weights::{
+    ExportFile, FolderError, ModelFolder, OpenFile, UntrainedFile, parse_json, tokenizer_keys,
+};
 
 type Keys = Map<String, Value>;
 
@@ -33,10 +35,6 @@ pub(super) const EOS: &str = "eos_token_id";
 /// These describe the files of a folder, and not its model.
 const FILE_KEYS: [&str; 6] =
     ["architectures", "auto_map", "dtype", "tie_word_embeddings", "transformers_version", "trimtab"];
-/// The keys of `tokenizer_config.json` that change no token of a text. The others come from the job's data.
-const TOKENIZER_KEYS: [&str; 6] =
-    ["model_max_length", "padding_side", "truncation_side", "processor_class", BOS, TEMPLATE];
-const BOS: &str = "bos_token";
 
 /// The settings of the model that a job starts from. Each is the text of a JSON object, since TOML has no null.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -74,13 +72,12 @@ impl BaseModel {
         pads_left: bool,
         template_files: &[String],
     ) -> Result<Self, FolderError> {
-        let mut tokenizer = folder.keys_in(ExportFile::TokenizerConfig)?.unwrap_or_default();
-        tokenizer.retain(|key, value| TOKENIZER_KEYS.contains(&key.as_str()) && !value.is_null());
-        let older = folder.text_in("special_tokens_map.json")?.and_then(|it| parse_json(it.as_bytes()).ok());
-        let bos = tokenizer.remove(BOS).unwrap_or(older.unwrap_or_default()[BOS].clone());
-        if let Some(text) = bos.as_str().or(bos["content"].as_str()) {
-            tokenizer.insert(BOS.into(), text.into());
-        }
+        let older = folder.text_in("special_tokens_map.json")?;
+        let mut tokenizer = tokenizer_keys::kept(
+            folder.keys_in(ExportFile::TokenizerConfig)?.unwrap_or_default(),
+            keys(&older),
+            &folder.text_in(ExportFile::Tokenizer.name())?.unwrap_or_default(),
+        );
         if pads_left {
             tokenizer.entry("padding_side").or_insert(json!("left"));
         }
@@ -104,8 +101,10 @@ impl BaseModel {
             named.retain(|it| it["name"] != DEFAULT && it["name"] != TOOL_USE);
             tokenizer.extend((!named.is_empty()).then(|| (TEMPLATE.into(), json!(named))));
         }
-        // transformers writes 10^30 for a tokenizer without a limit.
-        tokenizer.retain(|_, value| !value.is_f64());
+        // `tokenizer.json` marks these as special too, so a long list is no reason to refuse the folder.
+        if tokenizer.get(tokenizer_keys::UNNAMED).is_some_and(|it| it.to_string().len() > BYTES_MAX / 8) {
+            tokenizer.remove(tokenizer_keys::UNNAMED);
+        }
         let texts = [
             folder
                 .keys_in(ExportFile::Config)?
@@ -117,7 +116,7 @@ impl BaseModel {
         let bytes: usize = texts.iter().flatten().map(String::len).sum();
         if bytes > BYTES_MAX {
             return Err(folder.error(format!(
-                "has {bytes} bytes in its config.json, generation_config.json and chat template, and a job keeps at \
+                "has {bytes} bytes in its config.json, generation_config.json and tokenizer's settings, and a job keeps at \
                  most {BYTES_MAX} for its exports; shorten them"
             )));
         }
@@ -162,13 +161,37 @@ impl BaseModel {
         self.side_files.is_some()
     }
 
-    /// With what earlier releases did not store, if `again` was read from the folder of the same model.
+    /// Whether it may lack something that earlier releases did not store.
+    pub fn may_be_incomplete(&self) -> bool {
+        !self.stored_side_files().has_all_tokenizer_keys
+    }
+
+    /// With that, if `again` was read from the folder of the same model.
     pub fn completed_from(&self, again: Self) -> Option<Self> {
-        let (tokenizer_config, side_files) = (again.tokenizer_config, again.side_files);
-        let mut tokenizer = keys(&tokenizer_config);
+        let mut tokenizer = keys(&again.tokenizer_config);
         tokenizer.extend(keys(&self.tokenizer_config));
         let tokenizer_config = Some(Value::Object(tokenizer).to_string());
+        let side_files = self.side_files.clone().or(again.side_files);
         (again.config == self.config).then(|| Self { tokenizer_config, side_files, ..self.clone() })
+    }
+
+    /// Where its folder is, if an export needs to know.
+    pub fn folder(&self) -> Option<PathBuf> {
+        let of_side_files = self.side_files.as_ref().map(|_| self.stored_side_files().folder);
+        of_side_files.or_else(|| Some(self.adapted.as_ref()?.path.clone()))
+    }
+
+    /// For a folder that now has this canonical `path`. What is read there must still have its hash.
+    pub fn move_to(&mut self, path: &Path) {
+        if self.folder().is_none_or(|folder| folder == path) {
+            return;
+        }
+        if self.side_files.is_some() {
+            let mut side_files = self.stored_side_files();
+            side_files.folder = path.into();
+            self.side_files = Some(json!(side_files).to_string());
+        }
+        self.adapted.iter_mut().for_each(|adapted| adapted.path = path.into());
     }
 
     /// The JSON of its tokenizer's post-processor, which puts tokens such as BOS around a text, if it has a tokenizer.
@@ -274,23 +297,22 @@ impl BaseModel {
         self.generation_config.is_some().then(|| keys(&self.generation_config).into())
     }
 
-    /// The value of `eos_token_id` in its `config.json`.
+    /// The value of `eos_token_id` in its `config.json`. As in transformers, the language model's counts if the top has none.
     pub(super) fn stop_tokens(&self) -> Value {
-        keys(&self.config).remove(EOS).unwrap_or_default()
+        let of_top = keys(&self.config).remove(EOS).filter(|it| !it.is_null());
+        of_top.or_else(|| self.keys_of_language_model().remove(EOS)).unwrap_or_default()
     }
 
     pub(super) fn add_to_tokenizer_config(&self, config: &mut Value) {
         for (key, value) in keys(&self.tokenizer_config) {
             match (key.as_str(), value, config.get(&key)) {
-                // The data's chat template may begin with another.
-                (BOS, _, Some(_)) => {}
                 (TEMPLATE, Value::Array(others), Some(own))
                     if others.iter().all(|it| it["name"] != DEFAULT) =>
                 {
                     let alone = || vec![json!({"name": DEFAULT, "template": own})];
                     config[key] = json!([own.as_array().cloned().unwrap_or_else(alone), others].concat());
                 }
-                (_, value, _) => config[key] = value,
+                (_, value, _) => tokenizer_keys::add(config, &key, value),
             }
         }
     }

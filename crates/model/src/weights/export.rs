@@ -228,14 +228,14 @@ fn with_stop_tokens(declared: &Value, tokens: &[u32]) -> Value {
 /// The contents of [`ExportFile::TokenizerConfig`], given the keys that name special tokens and the contents of
 /// [`ExportFile::Config`].
 pub fn tokenizer_config_json(mut special_tokens: Value, config_json: &[u8], base: &BaseModel) -> Vec<u8> {
+    special_tokens["clean_up_tokenization_spaces"] = json!(false);
+    special_tokens["model_input_names"] = json!(["input_ids", "attention_mask"]);
     base.add_to_tokenizer_config(&mut special_tokens);
     let config: Value = serde_json::from_slice(config_json).unwrap_or_default();
     if TYPES_WITH_OWN_TOKENIZER.iter().any(|name| config["model_type"] == *name) {
         special_tokens["auto_map"] = json!({ "AutoTokenizer": [null, "plain_tokenizer.PlainTokenizer"] });
     }
     special_tokens["tokenizer_class"] = json!("PreTrainedTokenizerFast");
-    special_tokens["clean_up_tokenization_spaces"] = json!(false);
-    special_tokens["model_input_names"] = json!(["input_ids", "attention_mask"]);
     pretty(&special_tokens)
 }
 

@@ -14,6 +14,7 @@ pub(crate) mod same_config;
 mod shards;
 mod side_files;
 mod state_dict;
+mod tokenizer_keys;
 mod twin;
 mod untrained;
 mod upcycle;

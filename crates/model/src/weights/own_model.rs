@@ -9,7 +9,8 @@ use std::ops::Range;
 use serde::Deserialize;
 use serde_json::{Map, Value};
 
-use crate::hugging_face::plain_config;
+use crate::hugging_face::{TEXT, plain_config, quantization};
+use crate::torch::stock_config;
 use crate::weights::same_config::{first_difference, first_differing_argument};
 use crate::weights::{FolderError, ModelFolder, TensorList};
 
@@ -212,19 +213,28 @@ impl OwnModel {
         })
     }
 
-    /// Fails if `folder` has a `config.json` that computes something else.
-    pub fn check_config_of(&self, folder: &ModelFolder) -> Result<(), FolderError> {
-        let Value::Object(theirs) = plain_config(folder.config()?) else { return Ok(()) };
+    /// Fails if `folder` has a `config.json` that computes something else. A model that `is_stock` is its class alone.
+    pub fn check_config_of(&self, folder: &ModelFolder, is_stock: bool) -> Result<(), FolderError> {
+        let declared = plain_config(folder.config()?);
+        let built_from = self.config.get("trimtab").and_then(|it| it["args"]["config_json"].as_str());
+        // A class may respell what it reads. One that has read this very file computes what transformers does with it.
+        if is_stock
+            && quantization(&declared).is_none()
+            && built_from == Some(&stock_config(declared.clone()))
+        {
+            return Ok(());
+        }
+        let Value::Object(theirs) = declared else { return Ok(()) };
         let differing = if self.has_class() && theirs.contains_key("model_type") {
             // The job's class may be only the language model of the folder's.
             let text = theirs.get("text_config").and_then(Value::as_object);
             let text = text.filter(|it| it.get("model_type") == self.config.get("model_type"));
-            first_difference(
-                text.unwrap_or(&theirs),
-                &self.config,
-                &self.config_defaults,
-                &self.config_aliases,
-            )
+            // A job has only text, and its exports describe the other modalities as the folder does.
+            let mut ours = self.config.clone();
+            if ours.contains_key(TEXT) {
+                ours.retain(|key, part| key == TEXT || part.get("model_type").is_none());
+            }
+            first_difference(text.unwrap_or(&theirs), &ours, &self.config_defaults, &self.config_aliases)
         } else {
             // All that is known of a hand-written model is what `model()` was called with.
             let order = |config: &Map<String, Value>| config.get("trimtab")?.get("key_order").cloned();
@@ -245,6 +255,36 @@ impl OwnModel {
                  else with these weights; give your model that value, or edit config.json if you mean to change it"
             )))
         })
+    }
+
+    /// The names of the tensors that choose the experts.
+    ///
+    /// The model does not say which those are. They lie beside a layer's experts, in a module that is called `gate` or `router`,
+    /// or else in one that has a row or a column for each expert.
+    pub fn router_tensors(&self) -> BTreeSet<String> {
+        let is_named = |name: &str| name.split('.').any(|it| it == "gate" || it == "router");
+        let has_rows = |it: &Tensor| it.shape.len() <= 2 && it.shape.contains(&self.experts);
+        let mut names = BTreeSet::from_iter(
+            self.dense.iter().filter(|it| is_named(&it.name) && has_rows(it)).map(|it| it.name.clone()),
+        );
+        for name in self.layers.iter().filter_map(|layer| Some(&layer.expert.first()?.name)) {
+            let below = |block: &str| {
+                let with_module =
+                    |it: &'_ Tensor| Some(it.name.strip_prefix(block)?.split('.').next()?.to_owned());
+                Vec::from_iter(self.dense.iter().filter_map(|it| Some((with_module(it)?, it))))
+            };
+            let blocks = name.rmatch_indices('.').map(|(at, _)| &name[..=at]).chain([""]);
+            let beside =
+                blocks.map(below).find(|all| all.iter().any(|(_, it)| has_rows(it))).unwrap_or_default();
+            let has_named = beside.iter().any(|(module, it)| is_named(module) && has_rows(it));
+            let routers =
+                beside.iter().filter(|(module, it)| has_rows(it) && (is_named(module) || !has_named));
+            let routers = BTreeSet::from_iter(routers.map(|(module, _)| module));
+            names.extend(
+                beside.iter().filter(|(module, _)| routers.contains(module)).map(|(_, it)| it.name.clone()),
+            );
+        }
+        names
     }
 
     /// The parts of one vector, in order.

@@ -26,7 +26,7 @@ pub const PROCESSOR_FILES: [&str; 4] = [
 ];
 /// llama.cpp's converter needs a SentencePiece vocabulary in this form.
 const SENTENCEPIECE_FILE: &str = "tokenizer.model";
-const GONE: &str = "is gone or has changed since the job was submitted";
+const GONE: &str = "is gone or has changed since the job was submitted. If it has moved, submit the job again with the new init.path";
 /// Real ones have a few hundred.
 const POST_PROCESSOR_BYTES_MAX: usize = 8 << 10;
 /// Of all files that are stored with a job.
@@ -39,12 +39,15 @@ pub fn side_files() -> impl Iterator<Item = &'static str> {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct SideFiles {
-    folder: PathBuf,
+    pub folder: PathBuf,
     /// That of its `tokenizer.json`, as JSON, if it has that file.
     pub post_processor: Option<String>,
     files: BTreeMap<String, Contents>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub untrained: Option<Hashes>,
+    /// Earlier releases stored only some keys of the folder's `tokenizer_config.json`.
+    #[serde(default)]
+    pub has_all_tokenizer_keys: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,12 +92,13 @@ impl SideFiles {
             post_processor,
             files,
             untrained: None,
+            has_all_tokenizer_keys: true,
         }))
     }
 
     /// For the folder at this canonical path.
     pub fn none_in(folder: PathBuf) -> Self {
-        Self { folder, ..Self::default() }
+        Self { folder, has_all_tokenizer_keys: true, ..Self::default() }
     }
 
     /// The file of the untrained tensors, and the hash that it must have. `None` if the folder had none.

@@ -236,10 +236,15 @@ pub(super) fn admit_restored(roots: &DataRoots, leader: &Leader, job: &mut Job) 
     }
     job.spec.save.min_racks = job.spec.save.min_racks.map(|racks| racks.min(job.spec.save.copies));
     // A job may always read the folders that it is bound to. Its digests tell whether the one of that name is the same.
-    for (_, path) in job.spec.paths_mut().filter(|(_, path)| !roots.allow(path)) {
+    let mut folder = job.spec.base.as_ref().and_then(|base| base.folder());
+    let paths = job.spec.paths_mut().map(|(_, path)| path).chain(&mut folder);
+    for path in paths.filter(|path| !roots.allow(path)) {
         if let Some(root) = roots.iter().min_by_key(|root| is_s3(root)) {
             *path = root.join(path.file_name().filter(|name| !is_private(name.as_ref())).unwrap_or_default());
         }
+    }
+    if let Some((base, folder)) = job.spec.base.as_mut().zip(folder) {
+        base.move_to(&folder);
     }
 }
 

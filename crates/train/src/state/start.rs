@@ -160,10 +160,11 @@ async fn initialize(
     let mut import = context.job.import(&context.opener)?;
     loop {
         // All hosts have the same sum, so they all read again or none does.
-        if let (share, Routers::AsTheyAre) = initial_share(context, communicator, scales, import).await? {
+        let (share, routers) = initial_share(context, communicator, scales, import).await?;
+        if routers == Routers::AsTheyAre {
             return Ok(share);
         }
-        import = context.job.import(&context.opener)?.map(Import::with_rounded_routers);
+        import = context.job.import(&context.opener)?.map(|it| it.with_rounded_routers(routers));
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::{Value, json};
 use trimtab_data::StagedFolder;
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
-use trimtab_model::hugging_face::setting_that_vllm_ignores;
+use trimtab_model::hugging_face::setting_that_a_reader_ignores;
 use trimtab_model::torch::Code;
 use trimtab_model::weights::{
     ExportFile, ModelFolder, PROCESSOR_FILES, PROCESSOR_TEMPLATE_FILE, TOKENIZER_MODULE, side_files,
@@ -141,8 +141,8 @@ pub async fn run(
         }
     }
     let config = read_json(ExportFile::Config)?;
-    if let Some(setting) = setting_that_vllm_ignores(&config) {
-        output.note(format_args!("warning: vLLM {setting}, so it computes another model from this folder"));
+    if let Some(setting) = setting_that_a_reader_ignores(&config) {
+        output.note(format_args!("warning: {setting}, so it computes another model from this folder"));
     }
     let mut loader = "AutoModelForCausalLM";
     if let Some(own_model) = config.get("trimtab") {
