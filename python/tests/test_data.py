@@ -149,7 +149,7 @@ def test_conversations_get_the_tokens_and_the_mask_that_transformers_gives(
         ("{% if %}", "not valid Jinja"),
         ("{{ messages }}{% generation %}{% endgeneration %}", "has nothing to learn from"),
         ("{{ raise_exception('roles must alternate') }}", "line 1 is refused .*roles must alternate"),
-        ("{{ messages | length }}{% for m in messages %}{{ m.content }}{% endfor %}", "line 1 .*generation"),
+        ("{% for m in messages %}{{ m.content }}{{ messages | length }}{% endfor %}", "line 2 .*generation"),
     ],
 )
 def test_a_template_that_gives_no_clear_mask_is_refused(tmp_path, template, complaint):
@@ -304,16 +304,16 @@ def test_messages_beside_a_text_are_not_dropped(text, file, tmp_path, chat_token
     pd.DataFrame(records).to_parquet(tmp_path / "chat.parquet")
     arguments = tmp_path, chat_tokenizer, ROLES_AND_CONTENTS, tmp_path / file
     if text:
-        with pytest.raises(trimtab.BadInput, match="has both .* use --field"):
+        with pytest.raises(trimtab.BadInput, match="--field text or --field messages"):
             prepared_chat(*arguments)
-        trimtab.prepare(tmp_path / "plain", {"text": tmp_path / file})
+        trimtab.prepare(tmp_path / "plain", {"text": tmp_path / file}, field="text")
         assert (tmp_path / "plain/text.tokens").read_text() == "A text.\n" * 20
     else:
         assert prepared_chat(*arguments)[0] == f"{RENDERED}<|im_end|>" * 20
 
 
 @pytest.mark.parametrize("file", ["docs.jsonl", "docs.parquet"])
-@pytest.mark.parametrize("messages", [[], ["a"], [QUESTION, ANSWER]])
+@pytest.mark.parametrize("messages", [[], ["a"], "a"])
 def test_documents_with_messages_may_be_prepared_beside_conversations(
     messages, file, tmp_path, chat_tokenizer
 ):

@@ -19,6 +19,8 @@ import trimtab
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning", "ignore::SyntaxWarning")
 
 TEMPLATES, END = int(os.environ.get("TRIMTAB_TEMPLATES", "300")), "<|end|>"
+# A message is refused if it has a text under a key that makes no difference.
+EVERY_KEY = "{{ messages | map('length') | list }}"
 
 
 @pytest.fixture
@@ -49,7 +51,9 @@ def texts(tmp_path):
         except Exception:
             return None
 
-    return lambda source, messages=MESSAGES: [it(source + CONTENTS, messages) for it in (ours, theirs)]
+    return lambda source, messages=MESSAGES: [
+        it(source + EVERY_KEY + CONTENTS, messages) for it in (ours, theirs)
+    ]
 
 
 def test_random_templates_give_the_text_of_transformers_or_are_refused(texts):

@@ -268,6 +268,11 @@ impl Dataset {
         }
     }
 
+    /// Whether the source's documents run into each other, with no token between them.
+    pub fn has_unmarked_ends(&self, source: usize) -> bool {
+        self.manifest().sources[source].has_unmarked_ends
+    }
+
     /// Whether `new`, which describes the same tokens, has names of tokens or a preparer that an earlier release did not record here.
     pub(crate) fn lacks_records_of(&self, new: &Manifest) -> bool {
         self.named_tokens().is_none() && new.named_tokens.as_ref().is_some_and(|it| !it.is_empty())

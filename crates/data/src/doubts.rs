@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Only sources of an earlier preparer are in doubt. Most mistakes leave no trace, so each such source is.
-//! - Traces are looked for in a bounded sample, from the start of each source. A trace is no proof, so it leads only to a warning.
+//! - Traces are looked for in a bounded sample, from the start of each source that has no preparer. A trace is no proof, so it leads only to a warning.
 
 use std::collections::BTreeMap;
 
@@ -45,9 +45,11 @@ impl Dataset {
         let earlier = self.manifest().sources.iter().filter(|it| is_earlier(it));
         // Conversations have every fault of other sources, and more.
         let source = earlier.min_by_key(|it| !it.loss_mask)?;
-        let faults = match source.loss_mask {
-            true => "conversations with missing text, a loss on the wrong tokens, or a test split",
-            false => "a test split, or other files that are not the corpus",
+        let faults = match (source.preparer, source.loss_mask) {
+            (None, true) => "conversations with missing text, a loss on the wrong tokens, or a test split",
+            (None, false) => "a test split, or other files that are not the corpus",
+            (Some(_), true) => "missing or repeated records, missing text, or a loss on the wrong tokens",
+            (Some(_), false) => "missing or repeated records, or documents that run into each other",
         };
         let listed = r#"see "Data sets to prepare again" in CHANGELOG.md"#;
         Some(
@@ -57,6 +59,7 @@ impl Dataset {
     }
 
     fn trace(&self) -> Option<String> {
+        self.manifest().sources.iter().find(|it| it.preparer.is_none())?;
         let json = self.tokenizer_json().ok()?;
         let file: TokenizerFile =
             serde_json::from_slice(json.get(..TOKENIZER_BYTES_MAX).unwrap_or(&json)).ok()?;
@@ -70,7 +73,7 @@ impl Dataset {
             return Some(format!("lacks {} where its chat template has bos_token", bos.content));
         }
         let spellings = spellings(file)?;
-        let earlier = self.manifest().sources.iter().enumerate().filter(|(_, it)| is_earlier(it));
+        let earlier = self.manifest().sources.iter().enumerate().filter(|(_, it)| it.preparer.is_none());
         earlier.take(SOURCES_MAX).find_map(|(number, source)| {
             let mut stored = vec![0; source.tokens.min(TOKENS_OF_A_SOURCE) as usize];
             self.read_array(number, 0, &mut stored).ok()?;

@@ -4,7 +4,7 @@
 //! - It holds the hash of every other file, so its own hash is the data set's digest.
 //! - What a format added is left out where it is unused, so a data set of an earlier format keeps its digest.
 //! - `turn_openers` is no part of the digest, since earlier versions ignore that key. It follows from the template.
-//! - Nor is a source's `preparer`, so the same tokens are the same data set whichever release made them.
+//! - Nor are a source's `preparer` and `has_unmarked_ends`, so the same tokens are the same data set whichever release made them.
 
 use std::collections::BTreeMap;
 use std::io::{ErrorKind, Read};
@@ -24,7 +24,7 @@ pub(crate) const MANIFEST_FILE: &str = "dataset.json";
 /// Format 2 added special tokens and loss masks, and format 3 the index of a source's conversations.
 const FORMAT_MAX: u32 = 3;
 /// The version of the rules by which files become tokens. Raise it with each fix to those, and say in `doubts.rs` what it was.
-pub(crate) const PREPARER: u32 = 1;
+pub(crate) const PREPARER: u32 = 2;
 pub(crate) const SOURCES_MAX: usize = 1024;
 /// The fewest tokens that leave a held-out token and its successor.
 pub(crate) const SOURCE_TOKENS_MIN: u64 = 40;
@@ -62,6 +62,9 @@ pub(crate) struct SourceEntry {
     /// The [`PREPARER`] that made it. Earlier releases recorded none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub preparer: Option<u32>,
+    /// Whether it was made of records that no token sets apart.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unmarked_ends: bool,
 }
 
 /// The file with an [`index_entry`](crate::packing::index_entry) for each of a source's conversations.
@@ -189,7 +192,10 @@ impl Manifest {
     pub fn digest(&self) -> blake3::Hash {
         let mut hashed = Self { named_tokens: None, ..self.clone() };
         hashed.special_tokens.turn_openers.clear();
-        hashed.sources.iter_mut().for_each(|source| source.preparer = None);
+        hashed
+            .sources
+            .iter_mut()
+            .for_each(|source| (source.preparer, source.has_unmarked_ends) = (None, false));
         blake3::hash(hashed.to_json().as_bytes())
     }
 }

@@ -97,6 +97,11 @@ impl DatasetWriter {
         has_target.then_some(()).ok_or_else(|| DataError::invalid(format!("--source {name}"), problem))
     }
 
+    /// Records that the documents of the source that was added last do not all end with the end-of-text token.
+    pub fn note_unmarked_ends(&mut self) {
+        self.manifest.sources.last_mut().into_iter().for_each(|it| it.has_unmarked_ends = true);
+    }
+
     /// Adds every source of `old`, which has this one's tokenizer. Its files are linked if they can be, and else copied.
     pub fn add_sources_of(&mut self, old: &Dataset) -> Result<(), DataError> {
         let folder = self.staging.path();
@@ -152,6 +157,7 @@ impl DatasetWriter {
             loss_mask,
             index,
             preparer: Some(PREPARER),
+            has_unmarked_ends: false,
         });
         Ok(())
     }

@@ -237,8 +237,8 @@ fn bad_input_names_the_file_and_leaves_nothing_behind() {
         ("d.txt", "short", "has 6 tokens"),
         ("e.bin", "\0\0\0", "holds no text"),
         ("f.npy", "\0\0\0", "f.npy: has no NumPy header"),
-        ("g.jsonl", "{\"messages\": []}", "`--chat-template` is needed"),
-        ("h.jsonl", "{\"text\": \"x\"}\n{\"messages\": []}", "h.jsonl: line 2 is a conversation among"),
+        ("g.jsonl", "{\"messages\": [{}]}", "`--chat-template` is needed"),
+        ("h.jsonl", "{\"text\": \"x\"}\n{\"messages\": [{}]}", "h.jsonl: line 2 is a conversation among"),
     ] {
         fs::write(at(name), contents).unwrap();
         let error = run(&at("new/out"), &at(name), Vocabulary::Size(256)).unwrap_err();

@@ -219,7 +219,7 @@ fn the_keys_beside_a_conversation_are_heeded_or_refused() {
         ("enable_thinking", json!(false), "<user>Q/nothink"),
         ("history", json!([["P", "B"]]), "<user>P<end><assistant>[B<end>]<user>Q"),
         ("images", json!([]), "<user>Q"),
-        ("label", json!(0), "<user>Q"),
+        ("label", json!(2), "<user>Q"),
     ] {
         assert_eq!(
             trained(TEMPLATE, &with(plain(), key, value)).unwrap(),
@@ -407,10 +407,10 @@ fn an_answer_that_a_rarer_key_excludes_or_holds_is_heeded_or_refused() {
 }
 
 #[test]
-fn a_conversation_beside_its_masked_tokens_is_refused() {
+fn a_conversation_beside_its_tokens_is_refused() {
     for record in [plain(), json!({"instruction": "Q", "output": "A"})] {
         let record = with(record, "input_ids", json!(b"QA"));
-        assert_eq!(trained(TEMPLATE, &record), trained(TEMPLATE, &plain()));
+        assert_refused(TEMPLATE, &record, "--field input_ids");
         assert_refused(TEMPLATE, &with(record, "labels", json!([-100, 65])), "--field input_ids");
     }
 }

@@ -41,6 +41,9 @@ impl JobSpec {
         let doubts = Vec::from_iter(doubt_about("the data set", data, inherited).into_iter().chain(of_sets));
         self.data.doubt = (!doubts.is_empty()).then(|| doubts.join("\n"));
         self.bind_vocabulary(data)?;
+        if earlier.is_none() {
+            self.check_mask_finds_ends(data)?;
+        }
         self.bind_end_of_text(data)
     }
 
@@ -65,6 +68,22 @@ impl JobSpec {
             return Err(JobError::key("model.document_mask", problem));
         }
         Ok(())
+    }
+
+    fn check_mask_finds_ends(&self, data: &Dataset) -> Result<(), JobError> {
+        let masks_at_end_of_text = self.model.document_mask && self.model.end_of_text.is_none();
+        let mut sources = data.source_names().into_iter().enumerate();
+        match sources.find(|(at, name)| {
+            masks_at_end_of_text && data.has_unmarked_ends(*at) && self.data.draws_on(name)
+        }) {
+            Some((_, name)) => Err(JobError::key(
+                "model.document_mask",
+                format!(
+                    "cannot tell the records of the source {name} apart; end each with the end-of-text token, and prepare it again"
+                ),
+            )),
+            None => Ok(()),
+        }
     }
 
     fn bind_vocabulary(&mut self, data: &Dataset) -> Result<(), JobError> {

@@ -89,3 +89,8 @@
 | [OU11 to OU14](ou11-ou14-files-that-are-not-the-corpus.md) | Test splits, masks, backups and raw JSON were trained on. |
 | [More of both](more-keys-masks-and-splits.md) | A `context`, a rejected example, a mask in an array and `split=test` were not heeded. |
 | [Other names](masks-lists-and-copies-under-other-names.md) | Masks beside a text or under other keys were dropped, and a second download was read. |
+| [PU1, PU2](pu1-pu2-a-layout-by-its-keys.md) | Rows of a mixed table vanished, and a text won over its masked tokens. |
+| [PU8, PU9, PU12, G18](pu8-pu9-pu12-g18-values-that-nothing-read.md) | Passages, prompts, flags and masks were dropped without a word. |
+| [PU4, PU10](pu4-pu10-a-mask-by-prefixes.md) | A tool's result had a loss, the start of an answer had none, and agents' conversations were refused. |
+| [PU5, PU13](pu5-pu13-kimis-template.md) | Under Kimi K2 Thinking's template, an answer got two thoughts, and every call was refused. |
+| [PU6, PU7](pu6-pu7-bounds-of-packed-samples.md) | Packed rows lost their samples' bounds, and NeMo's mask was off by one token. |

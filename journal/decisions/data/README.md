@@ -12,3 +12,4 @@
 | [changing-a-runs-data](changing-a-runs-data.md) | A fork's job file holds each source's position, and a ramp's steps are cut as jobs of their sizes are. |
 | [whole-conversations](whole-conversations.md) | Tracers show that all of a conversation reaches its rendering, and other spellings are tried before it is refused. |
 | [other-layouts](other-layouts.md) | Alpaca, ShareGPT, completions and token ids are known by their keys, after `text` and `messages`. |
+| [accounting-for-records](accounting-for-records.md) | Values choose a layout, what nothing reads is named or refused, and tracers find an answer's tokens. |

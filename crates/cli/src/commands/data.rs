@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
-use trimtab_data::prepare::{Progress, Recipe, Vocabulary, prepare};
+use trimtab_data::prepare::{Account, Progress, Recipe, Vocabulary, prepare};
 use trimtab_data::{DataError, Dataset};
 use trimtab_launcher::failure::{Failure, Outcome};
 
@@ -45,7 +45,7 @@ pub struct PrepareArgs {
     /// Add the sources to those of this data set, with its tokenizer. It stays as it is, and its files are linked
     #[arg(long, value_name = "DATA", conflicts_with_all = ["vocab", "tokenizer"])]
     from: Option<PathBuf>,
-    /// The field or column that holds the text, the messages or the token ids [default: text, or else that of a usual layout]
+    /// The field or column that holds the text, the messages or the token ids [default: that of the usual layout which a record fits]
     #[arg(long, value_name = "NAME")]
     field: Option<String>,
     /// Which split of each source to read, such as validation, or all [default: train, or the only one]
@@ -107,6 +107,7 @@ fn prepare_with_bar(vocabulary: Vocabulary, args: PrepareArgs, output: Output) -
             }
         }
         Progress::Found(name, files) => drop(found.send(format!("{name}: read {}", listed(files)))),
+        Progress::Accounted(name, account) => lines(name, account).for_each(|it| drop(found.send(it))),
         Progress::Training => bar.set_message("training the tokenizer"),
         Progress::Tokenizing(bytes) => {
             let template = "tokenizing {wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
@@ -126,11 +127,27 @@ fn prepare_with_bar(vocabulary: Vocabulary, args: PrepareArgs, output: Output) -
     }
     if recipe.chat_template.is_some() && data.as_ref().is_ok_and(|it| !it.has_loss_mask()) {
         output.note(
-            "warning: no source has conversations, so --chat-template is only stored and all text has a loss; a record with \
-             \"text\" is read as that, so remove that column to train on its answers alone",
+            "warning: no source has conversations, so --chat-template is only stored and all text has a loss",
         );
     }
     data.inspect(|_| read.try_iter().for_each(|line| output.note(line)))
+}
+
+fn lines(name: &str, account: &Account) -> impl Iterator<Item = String> {
+    let Account { read, left_out, without_a_loss, ignored, ignores_more, warnings } = account;
+    let read =
+        read.iter().map(|(field, count)| format!("{name}: took {field:?} of {} records", HumanCount(*count)));
+    let more = if *ignores_more { "; and more" } else { "" };
+    let ignored = (!ignored.is_empty()).then(|| {
+        format!("{name}: ignored {}{more}", Vec::from_iter(ignored.iter().map(String::as_str)).join("; "))
+    });
+    let left_out = left_out
+        .iter()
+        .map(|(reason, count)| format!("left out {} records that {reason}", HumanCount(*count)));
+    let untrained = (*without_a_loss > 0)
+        .then(|| format!("no token has a loss in {} records", HumanCount(*without_a_loss)));
+    let warnings = left_out.chain(untrained).chain(warnings.iter().map(|it| format!("its {it}")));
+    Vec::from_iter(read.chain(ignored).chain(warnings.map(|it| format!("warning: {name}: {it}")))).into_iter()
 }
 
 fn listed(files: &[&Path]) -> String {

@@ -100,12 +100,12 @@ fn a_chat_template_that_meets_no_conversation_is_warned_of() {
     let workspace = Workspace::new();
     std::fs::write(workspace.path("chat.jinja"), include_str!("../../../../examples/chat_template.jinja"))
         .unwrap();
-    for (name, more, is_warned_of) in [("plain", "", false), ("whole", r#", "text": "Why? Because.""#, true)]
-    {
-        let record = format!("{{\"instruction\": \"Why?\", \"output\": \"Because.\"{more}}}\n");
-        std::fs::write(workspace.path("a.jsonl"), record.repeat(200)).unwrap();
-        let ended =
-            workspace.try_run(&format!("data prepare {name} --source a=a.jsonl --chat-template chat.jinja"));
+    let record = concat!(r#"{"instruction": "Why?", "output": "Because.", "text": "Why? Because."}"#, "\n");
+    std::fs::write(workspace.path("a.jsonl"), record.repeat(200)).unwrap();
+    for (field, is_warned_of) in [("output", false), ("text", true)] {
+        let ended = workspace.try_run(&format!(
+            "data prepare {field} --source a=a.jsonl --chat-template chat.jinja --field {field}"
+        ));
         assert_eq!(
             (ended.status, ended.stderr.contains("only stored")),
             (Some(0), is_warned_of),

@@ -2,8 +2,10 @@
 //!
 //! A conversation is tokenized whole. A token is a target if any of its bytes is the assistant's.
 
+use super::account::Ledger;
 use super::files::{InputFile, OnRead};
 use super::jinja::Rendered;
+use super::layouts::Named;
 use super::records::{self, Conversation, Record};
 use super::template::ChatTemplate;
 use super::tokenizer::{OffsetTokenizer, Tokenizer};
@@ -16,16 +18,18 @@ pub(super) struct Located<'a> {
     file: &'a InputFile,
     number: u64,
     conversation: Conversation,
+    ledger: &'a Ledger,
 }
 
 /// Stop at the first error: what follows it means nothing.
 pub(super) fn read<'a>(
     file: &'a InputFile,
-    field: Option<&'a str>,
+    field: Option<Named<'a>>,
+    ledger: &'a Ledger,
     on_read: OnRead<'a>,
 ) -> impl Iterator<Item = Result<Located<'a>, DataError>> + Send {
-    records::read(file, field, on_read).map(move |record| match record? {
-        (number, Record::Conversation(conversation)) => Ok(Located { file, number, conversation }),
+    records::read(file, field, ledger, on_read).map(move |record| match record? {
+        (number, Record::Conversation(conversation)) => Ok(Located { file, number, conversation, ledger }),
         (number, Record::Tokens(_)) => Err(records::refuse(
             file,
             number,
@@ -67,9 +71,14 @@ impl ChatFormat {
         Ok(Self { template, separator: separator.to_owned() })
     }
 
-    pub fn render(&self, Located { file, number, conversation }: &Located) -> Result<Rendered, DataError> {
-        let mut rendered =
-            self.template.render(conversation).map_err(|problem| records::refuse(file, *number, problem))?;
+    pub fn render(
+        &self,
+        Located { file, number, conversation, ledger }: &Located,
+    ) -> Result<Rendered, DataError> {
+        let mut rendered = self
+            .template
+            .render(conversation, ledger)
+            .map_err(|problem| records::refuse(file, *number, problem))?;
         let Rendered { text, assistant, .. } = &mut rendered;
         if !text.ends_with(&self.separator) && !text.trim_end().ends_with(&self.separator) {
             let content_bytes = text.trim_end().len();
@@ -134,6 +143,8 @@ impl ChatEncoder {
             let end = bytes.end.max(bytes.start + 1);
             (token, assistant.iter().any(|part| part.start.max(bytes.start) < part.end.min(end)))
         };
-        Ok(self.tokenizer.encode(&text)?.into_iter().map(mask).collect())
+        let tokens = Vec::from_iter(self.tokenizer.encode(&text)?.into_iter().map(mask));
+        conversation.ledger.check_has_a_loss(&tokens);
+        Ok(tokens)
     }
 }

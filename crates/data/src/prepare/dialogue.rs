@@ -1,65 +1,19 @@
 //! What a record means as a conversation.
 //!
-//! Invariant: each key by which OpenAI's format, TRL, Axolotl, LLaMA-Factory, ms-swift, ERNIEKit or torchtune changes a
-//! conversation's text or loss is heeded or refused. Every error completes a sentence that starts with the record's place.
+//! Invariant: each of the record's values becomes a message or a variable of the template, or is kept as
+//! [unread](super::unread). Every error completes a sentence that starts with the record's place.
 
 use std::sync::LazyLock;
 
 use regex::Regex;
 
 use super::jinja::{self, Value};
-use super::records::TOOLS_FIELD;
+use super::layouts::PAIRS;
+use super::unread::{as_flag, may_choose_the_loss};
 use crate::special_tokens::ANSWER_ROLES;
 
-/// The keys of a question and its answer: those of TRL and OpenAI, of Alpaca, and of ms-swift.
-pub(super) const PAIRS: [(&str, &str); 3] =
-    [("prompt", "completion"), ("instruction", "output"), ("query", "response")];
-/// The keys of a record that count beside its messages.
-pub(super) const KEYS: &[&str] = &[
-    TOOLS_FIELD,
-    "functions",
-    "documents",
-    "system",
-    "system_prompt",
-    "history",
-    "prompt",
-    "instruction",
-    "input",
-    "query",
-    "chat_template_kwargs",
-    "enable_thinking",
-    "loss_scale",
-];
-/// These are only checked, and no template gets them.
-pub(super) const CHECKED_KEYS: &[&str] = &[
-    "context",
-    "label",
-    "kto_tag",
-    "weight",
-    "chosen",
-    "completion",
-    "output",
-    "response",
-    LAST_ANSWER_KEYS[0],
-    LAST_ANSWER_KEYS[1],
-    LAST_ANSWER_KEYS[2],
-    LAST_ANSWER_KEYS[3],
-    LAST_ANSWER_KEYS[4],
-    MASK_KEYS[0],
-    MASK_KEYS[1],
-    MASK_KEYS[2],
-    MASK_KEYS[3],
-    MASK_KEYS[4],
-    MASK_KEYS[5],
-];
-/// Beside those of [`PAIRS`], these may hold the answer to a conversation's last question.
-const LAST_ANSWER_KEYS: [&str; 5] = ["answer", "ideal", "ground_truth", "solution", "target"];
-/// These may have an entry for each message or each answer. NeMo's names the role that has no loss.
-const MASK_KEYS: [&str; 6] = ["mask", "loss_mask", "loss_masks", "loss_weight", "loss_weights", "weights"];
-/// Beside a question, these hold more of it.
-const QUESTION_KEYS: [&str; 4] = ["instruction", "input", "query", "context"];
-/// These keys of a record hold what is no text.
-pub(super) const MEDIA_KEYS: [&str; 6] = ["image", "images", "video", "videos", "audio", "audios"];
+/// Beside a conversation: the functions that the assistant may call.
+const TOOLS_FIELD: &str = "tools";
 /// A message may have its reasoning under any of these.
 pub(super) const REASONING_KEYS: [&str; 4] = ["reasoning_content", "thinking", "reasoning", "thoughts"];
 /// The keys that say whether a message has a loss, each with its value for "yes".
@@ -79,7 +33,7 @@ const LOSS_KEYS: [(&str, bool); 11] = [
 /// Of those, the ones with which other trainers give a prompt a loss.
 const PROMPT_LOSS_KEYS: [&str; 4] = ["train", "training", "trainable", "masked"];
 /// `apply_chat_template` takes these for itself, and hands any other to the template.
-const RESERVED_ARGUMENTS: [&str; 4] =
+pub(super) const RESERVED_ARGUMENTS: [&str; 4] =
     ["messages", "chat_template", "add_generation_prompt", "continue_final_message"];
 
 #[derive(Clone)]
@@ -93,26 +47,50 @@ pub(super) struct Dialogue<'t> {
     pub variables: Vec<(String, Value<'t>)>,
     /// How many of the messages stand before the record's own list.
     pub added: usize,
+    /// Whether the record keeps its question apart from its answer.
+    pub is_pair: bool,
+    /// The rest of the record.
+    pub unread: Vec<(String, Value<'t>)>,
+}
+
+/// A record's values that have not been taken yet. None is null or empty.
+struct Rest<'t>(Vec<(String, Value<'t>)>);
+
+impl<'t> Rest<'t> {
+    fn get(&self, key: &str) -> Option<&Value<'t>> {
+        self.0.iter().find(|it| it.0 == key).map(|it| &it.1)
+    }
+
+    fn take(&mut self, key: &str) -> Option<Value<'t>> {
+        self.0.iter().position(|it| it.0 == key).map(|at| self.0.remove(at).1)
+    }
 }
 
 impl<'t> Dialogue<'t> {
     pub fn of_record(record: &Value<'t>, field: &str) -> Result<Self, String> {
+        let pairs = if let Value::Map(pairs) = record { &pairs[..] } else { &[] };
+        let others = pairs.iter().filter_map(|(key, value)| Some((key.as_text()?.to_owned(), value.clone())));
+        let mut rest = Rest(others.filter(|(key, value)| key != field && is_present(value)).collect());
         let own = turns(record.field(field).unwrap_or(&Value::None), "assistant")?;
-        let mut messages = history(record)?;
+        let mut messages = history(rest.take("history"))?;
         let mut has_loss = Vec::from_iter(messages.iter().map(is_answer));
-        // Any answers within a prompt have no loss.
-        if own.first().is_some_and(is_answer) {
-            messages.extend(question(record, field)?);
+        let of_preferences = [("prompt", "chosen"), ("prompt", "rejected")];
+        let question_key = PAIRS.into_iter().chain(of_preferences).find(|it| it.1 == field).map(|it| it.0);
+        // The field may also have the whole conversation. Any answers within a prompt have no loss.
+        if let Some(key) = question_key.filter(|_| !own.first().is_some_and(|it| opens_a_dialogue(role(it))))
+        {
+            messages.extend(question(&mut rest, key, field)?);
             has_loss.resize(messages.len(), false);
         }
-        if let Some(system) = system_message(record, messages.first().or(own.first()))? {
+        if let Some(system) = system_message(&mut rest, messages.first().or(own.first()))? {
             messages.insert(0, system);
             has_loss.insert(0, false);
         }
         let added = messages.len();
         messages.extend(own);
-        let mut dialogue =
-            Self { messages, has_loss, tools: tools(record, field), variables: variables(record)?, added };
+        let (tools, variables) = (tools(&mut rest, record, field), variables(&mut rest)?);
+        let is_pair = question_key.is_some();
+        let mut dialogue = Self { messages, has_loss, tools, variables, added, is_pair, unread: rest.0 };
         for index in added..dialogue.messages.len() {
             let has_loss = has_a_loss(&dialogue.messages[index]);
             dialogue.has_loss.push(has_loss.map_err(|problem| dialogue.about(index, problem))?);
@@ -120,7 +98,7 @@ impl<'t> Dialogue<'t> {
         if let Some(at) = dialogue.variables.iter().position(|(name, _)| name == TOOLS_FIELD) {
             dialogue.tools = dialogue.variables.remove(at).1;
         }
-        dialogue.check_is_an_example(record, field).map(|()| dialogue)
+        Ok(dialogue)
     }
 
     /// Names a message, and goes on with `problem`.
@@ -129,62 +107,20 @@ impl<'t> Dialogue<'t> {
         let (role, number) = (role(&self.messages[index]), number.unwrap_or_default());
         format!("has a message with the role {role:?}{number} {problem}")
     }
-
-    fn check_is_an_example(&self, record: &Value, field: &str) -> Result<(), String> {
-        let answers = self.messages.iter().filter(|it| is_answer(it)).count();
-        // Elsewhere than in TRL's layout, a `label` that is a number names a class. ERNIEKit has one for each answer.
-        let is_bad = |key: &&str| match record.field(key) {
-            Some(Value::List(flags)) => {
-                flags.len() == answers && flags.iter().any(|it| is_false(it) || is_zero(it))
-            }
-            Some(flag) => is_false(flag) || is_zero(flag) && (*key != "label" || field == "completion"),
-            None => false,
-        };
-        if let Some(key) = ["label", "kto_tag", "weight"].into_iter().find(is_bad) {
-            return Err(format!("is marked as a bad example by {key:?}; remove such records, or that key"));
-        }
-        let own = || self.messages.iter().zip(&self.has_loss).skip(self.added);
-        let is_off = |flag: &Value| is_false(flag) || is_zero(flag);
-        let excludes_an_answer = |key: &&str| match record.field(key).map(decoded) {
-            Some(Value::List(flags)) => {
-                let by_flag = own().filter(|it| flags.len() == own().count() || is_answer(it.0));
-                by_flag.clone().count() == flags.len()
-                    && by_flag.zip(flags.iter()).any(|(it, flag)| *it.1 && is_off(flag))
-            }
-            Some(Value::Text(role)) if ANSWER_ROLES.contains(&role.to_lowercase().as_str()) => true,
-            Some(flag) => *key != "mask" && is_off(&flag),
-            None => false,
-        };
-        if let Some(key) = MASK_KEYS.into_iter().find(excludes_an_answer) {
-            return Err(format!(
-                r#"excludes an answer by {key:?}; remove that key, and give each answer without a loss "weight": 0"#
-            ));
-        }
-        let mut answer_keys = PAIRS.into_iter().map(|it| it.1).chain(["chosen"]).chain(LAST_ANSWER_KEYS);
-        if let Some(key) = answer_keys.find(|key| *key != field && present(record, key).is_some())
-            && !self.messages.last().is_some_and(is_answer)
-        {
-            return Err(format!("has its last answer under {key:?}; append that to the messages"));
-        }
-        match present(record, "loss_scale") {
-            Some(scale) if scale.as_text() != Some("default") => {
-                Err(r#"has a "loss_scale"; remove it, and give each answer without a loss "weight": 0"#
-                    .into())
-            }
-            _ => Ok(()),
-        }
-    }
 }
 
-/// A cell of CSV is always a text.
-fn is_false(value: &Value) -> bool {
-    matches!(value, Value::Boolean(false))
-        || value.as_text().is_some_and(|it| it.eq_ignore_ascii_case("false"))
+fn opens_a_dialogue(role: &str) -> bool {
+    ["system", "developer", "user", "human"].iter().any(|it| role.trim().eq_ignore_ascii_case(it))
 }
 
-fn is_zero(value: &Value) -> bool {
-    matches!(value, Value::Integer(0) | Value::Float(0.0))
-        || value.as_text().is_some_and(|it| it.parse() == Ok(0.0))
+/// Whether this key of a message has its text, its reasoning or its calls.
+pub(super) fn is_written_by_its_author(key: &str) -> bool {
+    ["content", "tool_calls", "function_call"].contains(&key) || REASONING_KEYS.contains(&key)
+}
+
+/// Whether [`has_a_loss`] understands this key of a message.
+pub(super) fn is_heeded(key: &str) -> bool {
+    key == "eot" || LOSS_KEYS.iter().any(|it| it.0 == key)
 }
 
 pub(super) fn role<'a>(message: &'a Value) -> &'a str {
@@ -197,12 +133,17 @@ pub(super) fn is_answer(message: &Value) -> bool {
 
 /// What a map has under `key`, unless that is null or empty, as tables write what is absent.
 pub(super) fn present<'a, 't>(map: &'a Value<'t>, key: &str) -> Option<&'a Value<'t>> {
-    map.field(key).filter(|value| match value {
+    map.field(key).filter(|value| is_present(value))
+}
+
+pub(super) fn is_present(value: &Value) -> bool {
+    match value {
         Value::None => false,
         Value::Text(text) => !text.is_empty(),
         Value::List(items) => !items.is_empty(),
+        Value::Map(pairs) => !pairs.is_empty(),
         _ => true,
-    })
+    }
 }
 
 pub(super) fn message<'t>(role: &str, content: Value<'t>) -> Value<'t> {
@@ -221,6 +162,9 @@ fn turns<'t>(value: &Value<'t>, author: &str) -> Result<Vec<Value<'t>>, String> 
         Value::Text(text) if spells_messages(text, author) => {
             Err("has a list of messages as text; decode it, so that it is a list".into())
         }
+        Value::Map(_) => {
+            Err("has an object for its question or its answer; write a text, or a list of messages".into())
+        }
         content => Ok(vec![message(author, content.clone())]),
     }
 }
@@ -231,20 +175,18 @@ fn spells_messages(text: &str, author: &str) -> bool {
         Regex::new(r#"(?s)^\s*\[\s*\{.*?["'](?:role|from)["']\s*:\s*["'](\w+)["'].*\}\s*\]\s*$"#)
             .expect("the pattern is constant")
     });
-    FIRST_ROLE.captures(text).is_some_and(|it| author == "user" || ANSWER_ROLES.contains(&&it[1]))
+    FIRST_ROLE
+        .captures(text)
+        .is_some_and(|it| author == "user" || ANSWER_ROLES.contains(&&it[1]) || &it[1] == "tool")
 }
 
-/// What the answer under `field` replies to, if the record keeps that apart.
-fn question<'t>(record: &Value<'t>, field: &str) -> Result<Vec<Value<'t>>, String> {
-    let of_preferences = [("prompt", "chosen"), ("prompt", "rejected")];
-    let Some((key, _)) = PAIRS.into_iter().chain(of_preferences).find(|(_, answer)| *answer == field) else {
-        return Ok(Vec::new());
-    };
+/// What the answer under `field` replies to, which the record has under `key`.
+fn question<'t>(rest: &mut Rest<'t>, key: &str, field: &str) -> Result<Vec<Value<'t>>, String> {
     // Alpaca's `input` follows its instruction on a line of its own, as in LLaMA-Factory and ms-swift.
-    let input = present(record, "input").filter(|_| key == "instruction");
-    let question = match (present(record, key), input) {
+    let input = if key == "instruction" { rest.take("input") } else { None };
+    let question = match (rest.take(key), input) {
         (Some(Value::Text(first)), Some(Value::Text(second))) => format!("{first}\n{second}").into(),
-        (Some(question), None) | (None, Some(question)) => question.clone(),
+        (Some(question), None) | (None, Some(question)) => question,
         (Some(_), Some(_)) => {
             return Err(r#"has an "instruction" or an "input" that is no text; repair it"#.into());
         }
@@ -252,17 +194,7 @@ fn question<'t>(record: &Value<'t>, field: &str) -> Result<Vec<Value<'t>>, Strin
             return Err(format!("has an answer under {field:?}, but no {key:?}; repair or remove it"));
         }
     };
-    // Trainers differ in where they put these, and a prompt has often been built from them already.
-    let is_left_out = |other: &&str| {
-        let more = record.field(other).and_then(Value::as_text);
-        question.as_text().zip(more).is_some_and(|(question, more)| !question.contains(more.trim()))
-    };
-    match QUESTION_KEYS.into_iter().find(is_left_out) {
-        Some(other) => {
-            Err(format!("has text under {other:?} that its {key:?} lacks; join the two, or remove that key"))
-        }
-        None => turns(&question, "user"),
-    }
+    turns(&question, "user")
 }
 
 fn is_of_sharegpt(message: &Value) -> bool {
@@ -320,7 +252,7 @@ fn normalized<'t>(message: &Value<'t>) -> Result<Value<'t>, String> {
 }
 
 /// LLaMA-Factory and ms-swift keep earlier turns as pairs of a question and an answer.
-fn history<'t>(record: &Value<'t>) -> Result<Vec<Value<'t>>, String> {
+fn history<'t>(history: Option<Value<'t>>) -> Result<Vec<Value<'t>>, String> {
     let refusal = || r#"has a "history" that is no list of pairs of texts; repair or remove it"#.to_owned();
     let turns = |pair: &Value<'t>| match pair {
         Value::List(pair) if pair.len() == 2 && pair.iter().all(|it| it.as_text().is_some()) => {
@@ -328,7 +260,7 @@ fn history<'t>(record: &Value<'t>) -> Result<Vec<Value<'t>>, String> {
         }
         _ => Err(refusal()),
     };
-    match present(record, "history").map(decoded) {
+    match history.as_ref().map(decoded) {
         None => Ok(Vec::new()),
         Some(Value::List(pairs)) => Ok(pairs.iter().map(turns).collect::<Result<Vec<_>, _>>()?.concat()),
         Some(_) => Err(refusal()),
@@ -336,10 +268,11 @@ fn history<'t>(record: &Value<'t>) -> Result<Vec<Value<'t>>, String> {
 }
 
 /// The message that the record's `system` stands for, unless `first` is that already. A `system_prompt` gives way to both.
-fn system_message<'t>(record: &Value<'t>, first: Option<&Value>) -> Result<Option<Value<'t>>, String> {
+fn system_message<'t>(rest: &mut Rest<'t>, first: Option<&Value>) -> Result<Option<Value<'t>>, String> {
     let first = first.filter(|it| role(it) == "system");
-    let prompt = present(record, "system_prompt").filter(|it| first.is_none() && it.as_text().is_some());
-    let Some(system) = present(record, "system").or(prompt) else { return Ok(None) };
+    let has_prompt = first.is_none() && rest.get("system_prompt").is_some_and(|it| it.as_text().is_some());
+    let system = rest.take("system").or_else(|| has_prompt.then(|| rest.take("system_prompt"))?);
+    let Some(system) = system else { return Ok(None) };
     let text = system.as_text().ok_or(r#"has a "system" that is no text; repair or remove it"#)?;
     match first.map(|it| it.field("content").and_then(Value::as_text)) {
         None => Ok(Some(message("system", system.clone()))),
@@ -349,14 +282,14 @@ fn system_message<'t>(record: &Value<'t>, first: Option<&Value>) -> Result<Optio
 }
 
 /// OpenAI's earlier format has bare `functions`, and ShareGPT has such `tools` as JSON text.
-fn tools<'t>(record: &Value<'t>, field: &str) -> Value<'t> {
+fn tools<'t>(rest: &mut Rest<'t>, record: &Value<'t>, field: &str) -> Value<'t> {
     let is_sharegpt =
         matches!(record.field(field), Some(Value::List(it)) if it.first().is_some_and(is_of_sharegpt));
-    let bare = match present(record, TOOLS_FIELD) {
-        None => present(record, "functions"),
+    let bare = match rest.take(TOOLS_FIELD) {
+        None if matches!(rest.get("functions").map(decoded), Some(Value::List(_))) => rest.take("functions"),
         tools => tools.filter(|_| is_sharegpt),
     };
-    match bare.map(decoded) {
+    match bare.as_ref().map(decoded) {
         Some(Value::List(functions)) => Value::List(functions.iter().map(as_tool).collect()),
         _ => record.field(TOOLS_FIELD).cloned().unwrap_or(Value::None),
     }
@@ -371,19 +304,27 @@ fn as_tool<'t>(function: &Value<'t>) -> Value<'t> {
     }
 }
 
-fn variables<'t>(record: &Value<'t>) -> Result<Vec<(String, Value<'t>)>, String> {
-    let mut variables =
-        Vec::from_iter(present(record, "enable_thinking").map(|it| ("enable_thinking".into(), it.clone())));
-    if let Some(documents @ Value::List(_)) = present(record, "documents").map(decoded) {
+fn variables<'t>(rest: &mut Rest<'t>) -> Result<Vec<(String, Value<'t>)>, String> {
+    let mut variables = Vec::from_iter(rest.take("enable_thinking").map(|it| ("enable_thinking".into(), it)));
+    if let Some(documents @ Value::List(_)) = rest.get("documents").map(decoded) {
+        rest.take("documents");
         variables.push(("documents".into(), documents));
     }
-    match present(record, "chat_template_kwargs").map(decoded) {
+    match rest.take("chat_template_kwargs").as_ref().map(decoded) {
         None => {}
         Some(Value::Map(pairs)) => {
             let given = pairs.iter().filter(|(_, value)| !matches!(value, Value::None));
             variables.extend(given.filter_map(|(name, it)| Some((name.as_text()?.to_owned(), it.clone()))));
         }
         Some(_) => return Err(r#"has "chat_template_kwargs" that are no object; repair them"#.into()),
+    }
+    // Tables have a word or a number for a flag, and a template would take any word for true.
+    for (name, value) in &mut variables {
+        let is_a_word = |word: &str| value.as_text().is_some_and(|it| it.trim().eq_ignore_ascii_case(word));
+        if name == "enable_thinking" || is_a_word("true") || is_a_word("false") {
+            let problem = || format!("has an {name:?} that is neither true nor false; write one of those");
+            *value = as_flag(value).ok_or_else(problem)?.into();
+        }
     }
     match variables.iter().find(|(name, _)| RESERVED_ARGUMENTS.contains(&name.as_str())) {
         Some((name, _)) => Err(format!(r#"has {name:?} among its "chat_template_kwargs"; remove it"#)),
@@ -394,12 +335,10 @@ fn variables<'t>(record: &Value<'t>) -> Result<Vec<(String, Value<'t>)>, String>
 /// An error completes [`Dialogue::about`].
 fn has_a_loss(message: &Value) -> Result<bool, String> {
     let parts = if let Some(Value::List(parts)) = message.field("content") { parts } else { &[][..] };
-    let of_parts = LOSS_KEYS
-        .iter()
-        .map(|it| it.0)
-        .find(|key| parts.iter().any(|part| present(part, "type").is_some() && present(part, key).is_some()));
-    let details = ["train_detail", "training_detail"].into_iter().find(|key| present(message, key).is_some());
-    if let Some(key) = details.or(of_parts) {
+    let typed = parts.iter().filter(|part| present(part, "type").is_some());
+    let pairs = typed.flat_map(|part| if let Value::Map(pairs) = part { &pairs[..] } else { &[] });
+    let mut keys = pairs.filter(|it| is_present(&it.1)).filter_map(|it| it.0.as_text());
+    if let Some(key) = keys.find(|key| may_choose_the_loss(key)) {
         return Err(format!(
             r#"in which {key:?} chooses parts for the loss; remove it, or exclude the whole answer with "weight": 0"#
         ));
@@ -407,9 +346,6 @@ fn has_a_loss(message: &Value) -> Result<bool, String> {
     let mut has_loss = is_answer(message);
     if has_loss && matches!(message.field("eot"), Some(Value::Boolean(false))) {
         return Err(r#"whose "eot" leaves its turn open; join it to the next, or write "tool_calls""#.into());
-    }
-    if has_loss && message.field("label").is_some_and(is_false) {
-        return Err(r#"whose "label" marks it as bad; remove that key, and write "weight": 0"#.into());
     }
     for (key, yes) in LOSS_KEYS {
         let is_wanted = match present(message, key) {

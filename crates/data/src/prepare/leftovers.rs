@@ -9,7 +9,9 @@ use std::sync::LazyLock;
 use regex::Regex;
 use serde_json::Value;
 
+use super::account::NO_LEDGER;
 use super::files::{Format, InputFile};
+use super::layouts::Named;
 use super::records::{self, Record};
 use super::source::is_among;
 use crate::DataError;
@@ -52,14 +54,16 @@ pub(super) fn without_leftovers(
 }
 
 /// Data sets are often published in several formats. Reading two would also train on what is held out.
-pub(super) fn refuse_conversions(files: &[InputFile], field: Option<&str>) -> Result<(), DataError> {
+pub(super) fn refuse_conversions(files: &[InputFile], field: Option<Named>) -> Result<(), DataError> {
     let first = |file| -> Result<Option<Value>, DataError> {
-        Ok(records::read(file, field, &|_| ()).next().transpose()?.map(|(_, record)| match record {
-            Record::Document(text) => String::from_utf8_lossy(&text).into(),
-            Record::Conversation(it) => serde_json::from_str::<Value>(&it.json)
-                .map_or(it.json.into(), |mut record| record[it.field].take()),
-            Record::Tokens(row) => row.into_iter().map(|it| it.0).collect(),
-        }))
+        Ok(records::read(file, field, &NO_LEDGER, &|_| ()).next().transpose()?.map(
+            |(_, record)| match record {
+                Record::Document(text) => String::from_utf8_lossy(&text).into(),
+                Record::Conversation(it) => serde_json::from_str::<Value>(&it.json)
+                    .map_or(it.json.into(), |mut record| record[it.field].take()),
+                Record::Tokens(samples) => samples.into_iter().flatten().map(|it| it.0).collect(),
+            },
+        ))
     };
     let mut by_stem = BTreeMap::new();
     for file in files.iter().filter(|file| file.format != Format::Text) {

@@ -4,11 +4,13 @@
 //! - Memory is bounded, whatever the size of the corpus or of a file: one thread reads and cuts
 //!   the text into pieces, while all others tokenize the pieces before.
 
+mod account;
 mod chat;
 mod delta;
 mod dialogue;
 mod files;
 mod jinja;
+mod layouts;
 mod leftovers;
 mod listing;
 mod one_object;
@@ -28,6 +30,8 @@ mod token_arrays;
 mod token_rows;
 mod tokenizer;
 mod tracers;
+mod turns;
+mod unread;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -36,8 +40,11 @@ use std::{io, thread};
 
 use rayon::prelude::*;
 
+pub use self::account::Account;
+use self::account::Ledger;
 use self::chat::ChatEncoder;
 use self::files::{Format, InputFile, OnRead};
+use self::layouts::{Named, PAIRS};
 use self::pieces::Pieces;
 use self::source::Source;
 use self::tokenizer::Tokenizer;
@@ -53,7 +60,7 @@ pub struct Recipe {
     pub sources: Vec<(String, PathBuf)>,
     /// How text becomes tokens.
     pub vocabulary: Vocabulary,
-    /// The field or column with the text or the messages. By default `text`, or else that of another usual layout.
+    /// The field or column with the text or the messages. By default that of the one usual layout that a record fits.
     pub field: Option<String>,
     /// Which split of each source is read. By default `train`, or the only one. `all` reads every file.
     pub split: Option<String>,
@@ -69,6 +76,20 @@ impl Recipe {
     fn needs_utf8(&self) -> bool {
         !matches!(self.vocabulary, Vocabulary::Size(256))
             && self.extended().is_none_or(|old| old.vocab() != 256)
+    }
+
+    fn named_field(&self) -> Option<Named<'_>> {
+        let has_template = || match &self.vocabulary {
+            _ if self.chat_template.is_some() => true,
+            Vocabulary::Size(_) => false,
+            Vocabulary::Dataset(old) => old.special_tokens().chat_template.is_some(),
+            Vocabulary::File(path) | Vocabulary::FileWithoutToolUse(path) => {
+                Tokenizer::read(path, None, None, true)
+                    .is_ok_and(|it| it.special_tokens.chat_template.is_some())
+            }
+        };
+        let name = self.field.as_deref()?;
+        Some(Named { name, may_be_an_answer: PAIRS.iter().any(|it| it.1 == name) && has_template() })
     }
 
     fn extended(&self) -> Option<&Dataset> {
@@ -110,6 +131,8 @@ pub enum Progress<'a> {
     Tokenizing(u64),
     /// This many more bytes of input files have been read.
     Read(u64),
+    /// The source of this name has been read.
+    Accounted(&'a str, &'a Account),
     /// The finished data set is being copied to S3.
     Uploading,
 }
@@ -135,11 +158,10 @@ pub fn prepare(
     }
     let upload = is_s3(out).then(|| Upload::start(out)).transpose()?;
     let mut sources = Vec::new();
-    let needs_utf8 = recipe.needs_utf8();
+    let (field, needs_utf8) = (recipe.named_field(), recipe.needs_utf8());
     for (name, place) in &recipe.sources {
         let on_skip = |path: &Path, reason: &str| report(Progress::Skipped(path, reason));
-        let source =
-            Source::find(place, recipe.field.as_deref(), recipe.split.as_deref(), needs_utf8, &on_skip)?;
+        let source = Source::find(place, field, recipe.split.as_deref(), needs_utf8, &on_skip)?;
         report(Progress::Found(name, &Vec::from_iter(source.files().iter().map(|file| &*file.path))));
         sources.push((name, source));
     }
@@ -150,18 +172,9 @@ pub fn prepare(
         return Err(DataError::invalid("--field", problem));
     }
     let has_chat = sources.iter().any(|(_, source)| matches!(source, Source::Chat(_)));
-    // Beside a source of conversations the template has a use, and `--field` could not choose for one source alone.
-    if !has_chat
-        && recipe.field.is_none()
-        && recipe.chat_template.is_some()
-        && let Some(path) =
-            sources.iter().find_map(|(_, source)| source.file_with_both_kinds().transpose()).transpose()?
-    {
-        let problem = r#"has both "text" and "messages", and --chat-template is only for messages; use --field to choose"#;
-        return Err(DataError::bad_input(path, problem));
-    }
     sources.sort_by_key(|(name, _)| *name);
-    let mut tokenizer = choose_tokenizer(recipe, &Vec::from_iter(sources.iter().map(|(_, it)| it)), report)?;
+    let mut tokenizer =
+        choose_tokenizer(recipe, field, &Vec::from_iter(sources.iter().map(|(_, it)| it)), report)?;
     tokenizer.special_tokens.eos_token.take_if(|_| !has_chat);
     if has_chat {
         recipe.extended().into_iter().try_for_each(|old| tokenizer.check_names_are_known(old))?;
@@ -175,7 +188,7 @@ pub fn prepare(
             tokenizer.special_tokens.tool_use_template = None;
         }
     }
-    let make = |out: &Path| tokenize(out, recipe, &sources, &tokenizer, report);
+    let make = |out: &Path| tokenize(out, recipe, field, &sources, &tokenizer, report);
     match upload {
         Some(upload) => {
             upload.finish(hash_inputs(recipe, &sources, &tokenizer), make, || report(Progress::Uploading))
@@ -205,6 +218,7 @@ fn hash_inputs(recipe: &Recipe, sources: &[(&String, Source)], tokenizer: &Token
 fn tokenize(
     out: &Path,
     recipe: &Recipe,
+    field: Option<Named>,
     sources: &[(&String, Source)],
     tokenizer: &Tokenizer,
     report: &(dyn Fn(Progress) + Sync),
@@ -221,14 +235,16 @@ fn tokenize(
     report(Progress::Tokenizing(
         sources.iter().flat_map(|(_, source)| source.files()).map(|file| file.bytes).sum(),
     ));
-    let (field, on_read): (_, OnRead) = (recipe.field.as_deref(), &|bytes| report(Progress::Read(bytes)));
+    let on_read: OnRead = &|bytes| report(Progress::Read(bytes));
     for (name, source) in sources {
+        let ledger = Ledger::new();
         match source {
             Source::Text(files) => {
                 let text = files.iter().flat_map(|file| {
                     text::read(
                         file,
                         field,
+                        &ledger,
                         needs_utf8,
                         &tokenizer.separator,
                         tokenizer.document_mark(),
@@ -246,29 +262,42 @@ fn tokenize(
             }
             Source::Chat(files) => {
                 let encoder = chat.as_ref().expect("there is an encoder if any source needs one");
-                let conversations = files.iter().flat_map(|file| chat::read(file, field, on_read));
+                let conversations = files.iter().flat_map(|file| chat::read(file, field, &ledger, on_read));
                 let write = |runs: Runs<_>| writer.add_conversations(name, runs);
                 encode_on_all_cores(conversations, |conversation| encoder.encode(conversation), write)
             }
             Source::TokenRows(files) => {
-                let rows =
-                    files.iter().flat_map(|file| token_rows::read(file, field, tokenizer.vocab, on_read));
+                let end_of_text = tokenizer.end_of_text().map(|token| token.id);
+                let mut ends = token_rows::Ends::new(end_of_text);
+                let rows = files
+                    .iter()
+                    .flat_map(|file| token_rows::read(file, field, tokenizer.vocab, &ledger, on_read));
+                let rows = rows.inspect(|row| row.iter().for_each(|row| ends.see(row)));
                 if token_rows::has_mask(files, field)? {
-                    writer.add_conversations(name, rows)
+                    writer.add_conversations(name, rows)?;
+                    ends.check_mask(&ledger);
                 } else {
-                    writer.add_source(name, rows.map(|row| Ok(row?.into_iter().map(|it| it.0).collect())))
+                    writer.add_source(name, rows.map(|row| Ok(row?.into_iter().map(|it| it.0).collect())))?;
+                    if !ends.are_marked(&ledger) {
+                        writer.note_unmarked_ends();
+                    }
                 }
+                Ok(())
             }
             Source::Tokens(arrays) => {
                 writer.add_source(name, arrays.iter().flat_map(|array| array.read(tokenizer.vocab, on_read)))
             }
         }?;
+        let account = ledger.close(recipe.split.as_deref());
+        let account = account.map_err(|problem| DataError::invalid(format!("--source {name}"), problem))?;
+        report(Progress::Accounted(name, &account));
     }
     writer.finish()
 }
 
 fn choose_tokenizer(
     recipe: &Recipe,
+    field: Option<Named>,
     sources: &[&Source],
     report: &dyn Fn(Progress),
 ) -> Result<Tokenizer, DataError> {
@@ -298,7 +327,7 @@ fn choose_tokenizer(
         Vocabulary::Size(vocab) => {
             report(Progress::Training);
             Tokenizer::train(vocab, separator, chat_template, |separator, special_tokens| {
-                sample::of_sources(sources, recipe, separator, special_tokens)
+                sample::of_sources(sources, field, separator, special_tokens)
             })
         }
     }

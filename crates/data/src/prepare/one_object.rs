@@ -5,7 +5,8 @@ use std::io::Read;
 use serde_json::value::RawValue;
 
 use super::files::InputFile;
-use super::records::{DEFAULT_FIELDS, Fields, MESSAGES_FIELD, RECORD_BYTES_MAX, with_finite_numbers};
+use super::layouts::{MESSAGES_FIELD, TEXT_FIELD};
+use super::records::{Fields, RECORD_BYTES_MAX, with_finite_numbers};
 use super::source::is_among;
 use crate::DataError;
 
@@ -44,7 +45,7 @@ fn by_columns(top: &Fields) -> Shape {
     // Files of translations have `messages` too, but those are no conversations.
     let has_its_column = top.iter().zip(&objects).any(|((name, _), cells)| match name.as_str() {
         MESSAGES_FIELD => cells.values().any(|it| list(it).iter().any(|it| !object(it).is_empty())),
-        name => DEFAULT_FIELDS.contains(&name) && !cells.is_empty(),
+        name => name == TEXT_FIELD && !cells.is_empty(),
     });
     // A document with its translations has the same shape, but no table names its rows or columns so.
     let is_translated = names_languages(top) || names_languages(&objects[0]);
@@ -119,7 +120,7 @@ fn list(json: &RawValue) -> Vec<&RawValue> {
 }
 
 fn is_record(json: &RawValue) -> bool {
-    object(json).keys().any(|key| DEFAULT_FIELDS.contains(&key.as_str()))
+    object(json).keys().any(|key| [TEXT_FIELD, MESSAGES_FIELD].contains(&key.as_str()))
 }
 
 /// As `en` and `pt-BR` do.

@@ -10,6 +10,7 @@ use parquet::schema::types::{Type, TypePtr};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use super::layouts::Kind;
 use super::records::utf8;
 
 /// What is written for the values that JSON cannot spell as they were.
@@ -27,7 +28,7 @@ impl StandIn {
         ["1e308", "-1e308"].map(|json| Self { json, keeps_decimals: json.starts_with('-'), problem: None })
     }
 
-    fn because(&mut self, problem: String) -> String {
+    pub fn because(&mut self, problem: String) -> String {
         self.problem.get_or_insert(problem);
         self.json.into()
     }
@@ -35,6 +36,24 @@ impl StandIn {
 
 pub(super) fn is_json(kind: &Type) -> bool {
     kind.get_basic_info().converted_type() == ConvertedType::JSON
+}
+
+pub(super) fn kind_of(value: &Field, column: &Type) -> Kind {
+    match value {
+        Field::Null => Kind::Null,
+        Field::Double(number) if number.is_nan() => Kind::Null,
+        Field::Str(json) if is_json(column) => Kind::of_json(json.trim()),
+        Field::Str(text) => Kind::of_text(text.as_bytes()),
+        Field::Bytes(text) => Kind::of_text(text.data()),
+        Field::ListInternal(list) => match list.elements().first() {
+            None => Kind::Null,
+            Some(Field::Group(_) | Field::MapInternal(_)) => Kind::Objects,
+            Some(Field::Str(text)) if text.trim_start().starts_with('{') => Kind::Objects,
+            Some(Field::Str(_) | Field::Bytes(_) | Field::Bool(_) | Field::Null) => Kind::OtherList,
+            Some(_) => Kind::Numbers,
+        },
+        _ => Kind::Other,
+    }
 }
 
 /// An error completes a sentence that starts with the row's place.

@@ -1,8 +1,9 @@
 //! The text that a BPE is trained on: an equal share of each source, from evenly spaced files.
 
-use super::Recipe;
+use super::account::NO_LEDGER;
 use super::chat::{self, ChatFormat};
 use super::files::InputFile;
+use super::layouts::Named;
 use super::pieces::Pieces;
 use super::source::Source;
 use super::text;
@@ -15,20 +16,25 @@ const SAMPLE_FILE_BYTES_MIN: usize = 64 << 10;
 
 pub(super) fn of_sources(
     sources: &[&Source],
-    recipe: &Recipe,
+    field: Option<Named>,
     separator: &str,
     special_tokens: &SpecialTokens,
 ) -> Result<Vec<String>, DataError> {
-    let (field, budget_bytes) = (recipe.field.as_deref(), SAMPLE_BYTES / sources.len());
+    let budget_bytes = SAMPLE_BYTES / sources.len();
     let end_of_text = special_tokens.end_of_text.as_ref().map(|token| token.text.as_str());
     let of_source = |source: &&Source| match source {
         Source::Text(files) => of_files(files, budget_bytes, |file| {
-            Pieces::new(text::read(file, field, true, separator, None, &|_| ()), end_of_text, None)
+            Pieces::new(
+                text::read(file, field, &NO_LEDGER, true, separator, None, &|_| ()),
+                end_of_text,
+                None,
+            )
         }),
         Source::Chat(files) => {
             let format = ChatFormat::new(special_tokens, separator)?;
             of_files(files, budget_bytes, |file| {
-                chat::read(file, field, &|_| ()).map(|record| Ok(format.render(&record?)?.text.into_bytes()))
+                chat::read(file, field, &NO_LEDGER, &|_| ())
+                    .map(|record| Ok(format.render(&record?)?.text.into_bytes()))
             })
         }
         Source::Tokens(_) | Source::TokenRows(_) => Ok(Vec::new()),

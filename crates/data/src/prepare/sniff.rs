@@ -2,7 +2,9 @@
 
 use std::io::Read;
 
+use super::account::NO_LEDGER;
 use super::files::{Format, InputFile};
+use super::layouts::{self, Named};
 use super::one_object::{self, Shape};
 use super::records;
 use super::source::{SIDE_SUFFIXES, is_among};
@@ -29,7 +31,7 @@ pub(super) enum Contents {
 }
 
 /// Also settles the file's format, as which it is read if it is taken for records.
-pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Contents, DataError> {
+pub(super) fn contents(file: &mut InputFile, field: Option<Named>) -> Result<Contents, DataError> {
     if file.format == Format::Parquet {
         return Ok(Contents::Records);
     }
@@ -61,7 +63,7 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
     if is_records {
         return Ok(Contents::Records);
     }
-    let mut records = records::read(file, field, &|_| ()).map(if_readable);
+    let mut records = records::read(file, field, &NO_LEDGER, &|_| ()).map(if_readable);
     let Some(Err(error)) = records.next().transpose()? else { return Ok(Contents::Table) };
     if matches!(file.format, Format::Table(delimiter) if names_the_field(first_line, delimiter, field)) {
         return Ok(Contents::Table);
@@ -74,7 +76,7 @@ pub(super) fn contents(file: &mut InputFile, field: Option<&str>) -> Result<Cont
         },
         "json" | "csv" | "tsv" => Contents::OtherTable(error),
         // Its name says that it is meant as text, and it has none of the usual fields.
-        "txt" if field.is_none() && !error.to_string().contains(records::TO_HEED_A_MASK) => Contents::Text,
+        "txt" if field.is_none() && !error.to_string().contains(layouts::FITS_SEVERAL) => Contents::Text,
         _ if records::starts_with_json_lines(file)? => Contents::OtherTable(error),
         _ => Contents::Text,
     })
@@ -97,14 +99,14 @@ pub(super) fn if_readable<T>(read: Result<T, DataError>) -> Result<Result<T, Dat
 }
 
 /// Spreadsheets write semicolons where the comma is the decimal mark, and then leave commas unquoted.
-fn delimiter(header: &[u8], field: Option<&str>) -> u8 {
+fn delimiter(header: &[u8], field: Option<Named>) -> u8 {
     let mut present = (*b",;\t").into_iter().filter(|it| header.contains(it));
     present.clone().find(|it| names_the_field(header, *it, field)).or(present.next()).unwrap_or(b',')
 }
 
-fn names_the_field(header: &[u8], delimiter: u8, field: Option<&str>) -> bool {
+fn names_the_field(header: &[u8], delimiter: u8, field: Option<Named>) -> bool {
     let names = Rows::new(header, delimiter).next(u64::MAX);
-    matches!(names, Ok(Some(names)) if records::find_column(&names, field).is_ok())
+    matches!(names, Ok(Some(names)) if records::column_names(&names, field).is_ok())
 }
 
 /// Where a text file stops being UTF-8. It has to be read to its end to know that it does not.
@@ -142,7 +144,10 @@ mod tests {
             encoder.write_all(whole.as_bytes()).unwrap();
             let (path, bytes) = (folder.path().join(name), encoder.finish().unwrap());
             std::fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
-            let found = contents(&mut InputFile::local(path).unwrap(), Some("text"));
+            let found = contents(
+                &mut InputFile::local(path).unwrap(),
+                Some(Named { name: "text", may_be_an_answer: false }),
+            );
             assert!(found.is_err_and(|error| error.to_string().contains("cannot be read")), "{name}");
         }
     }

@@ -10,7 +10,9 @@ use std::path::Path;
 
 use rayon::prelude::*;
 
+use super::account::NO_LEDGER;
 use super::files::{Format, InputFile};
+use super::layouts::Named;
 use super::records::{self, Record};
 use super::sniff::{self, Contents};
 use super::splits::Splits;
@@ -49,7 +51,7 @@ impl Source {
     /// With `needs_utf8`, that includes every text file in another encoding.
     pub fn find(
         place: &Path,
-        field: Option<&str>,
+        field: Option<Named>,
         split: Option<&str>,
         needs_utf8: bool,
         on_skip: &dyn Fn(&Path, &str),
@@ -116,15 +118,6 @@ impl Source {
         }
         plain.iter().for_each(|file| on_skip(&file.path, &format!("the source has {kind}")));
         Ok(source(records))
-    }
-
-    /// The first file with records, if it was taken for text although it has conversations too.
-    pub fn file_with_both_kinds(&self) -> Result<Option<&Path>, DataError> {
-        let Self::Text(files) = self else { return Ok(None) };
-        let Some(file) = files.iter().find(|file| file.format != Format::Text) else { return Ok(None) };
-        let first = first_record(std::slice::from_ref(file), Some(records::MESSAGES_FIELD));
-        let has_both = first.map(|it| matches!(it, Some(Record::Conversation(_))));
-        Ok(sniff::if_readable(has_both)?.is_ok_and(|it| it).then_some(&file.path))
     }
 
     /// The files that are read.
@@ -301,8 +294,9 @@ fn check_is_the_corpus(
     Err(DataError::bad_input(place, problem))
 }
 
-fn first_record(files: &[InputFile], field: Option<&str>) -> Result<Option<Record>, DataError> {
+fn first_record(files: &[InputFile], field: Option<Named>) -> Result<Option<Record>, DataError> {
     let structured = files.iter().filter(|file| file.format != Format::Text);
-    let first = structured.flat_map(|file| records::read(file, field, &|_| ())).next().transpose()?;
+    let first =
+        structured.flat_map(|file| records::read(file, field, &NO_LEDGER, &|_| ())).next().transpose()?;
     Ok(first.map(|(_, record)| record))
 }

@@ -5,6 +5,8 @@
 use super::dialogue::{REASONING_KEYS, decoded, is_answer, present, role};
 use super::jinja::{self, Value};
 
+pub(super) const THOUGHT_TAGS: [&str; 2] = ["<think>", "</think>"];
+
 /// Takes a message and the template's source. It gives nothing for a message that it would not change.
 type Respelling = for<'t> fn(&Value<'t>, &str) -> Option<Value<'t>>;
 

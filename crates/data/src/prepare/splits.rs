@@ -13,7 +13,7 @@ use crate::DataError;
 
 const TRAIN: &str = "train";
 /// Asks for every file.
-const ALL: &str = "all";
+pub(super) const ALL: &str = "all";
 const WORDS: [(&str, &[&str]); 3] = [
     (TRAIN, &["train", "training"]),
     ("validation", &["validation", "valid", "dev", "val", "heldout", "holdout"]),
@@ -97,7 +97,7 @@ fn shard_name(path: &[String]) -> Option<&str> {
     Some(SHARD.captures(path.last()?)?.get(1)?.as_str())
 }
 
-fn by_word(name: &str) -> Option<&'static str> {
+pub(super) fn by_word(name: &str) -> Option<&'static str> {
     let name = name.to_lowercase().replace("held_out", "heldout").replace("held-out", "heldout");
     let words = name.split(|it: char| it.is_ascii_digit() || "-._ =".contains(it));
     let words = words.map(|word| word.strip_suffix("set").or(word.strip_suffix("data")).unwrap_or(word));

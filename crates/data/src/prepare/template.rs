@@ -2,8 +2,8 @@
 //!
 //! - The text is what transformers' `apply_chat_template` gives, except that "today" is a fixed date, so that
 //!   the data does not depend on when it was prepared.
-//! - The assistant's parts are the template's `{% generation %}` blocks, if it has any. Otherwise each runs from
-//!   the end of the generation prompt to the end of that turn. A template that leaves this unclear is refused.
+//! - The assistant's parts are the template's `{% generation %}` blocks, if it has any. Otherwise
+//!   [tracers find them](Turns). A template that leaves this unclear is refused.
 //! - Where nothing closes an answer, the special token that opens the next turn is part of it.
 //! - A generation prompt that the template prints although it is told not to is cut off.
 //! - Messages whose text would not all be rendered are [spelled](spellings) in another way, or refused.
@@ -12,10 +12,12 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use super::account::{Ledger, NO_LEDGER, quoted};
 use super::dialogue::{Dialogue, is_answer, message, role};
 use super::jinja::{self, Error, Rendered, Template, Value};
 use super::records::Conversation;
-use super::{spellings, tracers};
+use super::turns::{Delimiters, Turns, common_bytes};
+use super::{spellings, tracers, unread};
 use crate::SpecialTokens;
 use crate::special_tokens::ANSWER_ROLES;
 
@@ -74,10 +76,6 @@ fn always_prompts(template: &Template, named_tokens: &BTreeMap<String, String>) 
     Some(with_answer.get(with_question.len()..)?.chars().filter(|it| it.is_alphabetic()).count() > 1)
 }
 
-fn common_bytes(one: &str, other: &str) -> usize {
-    one.chars().zip(other.chars()).take_while(|(a, b)| a == b).map(|(a, _)| a.len_utf8()).sum()
-}
-
 /// What data sets call those who are not the assistant. Any further role is taken for the assistant's where nobody else answers.
 const PROMPT_ROLES: [&str; 7] = ["system", "developer", "user", "human", "tool", "function", "ipython"];
 
@@ -91,19 +89,6 @@ fn names_the_assistant(role: &str) -> bool {
             role.trim_end_matches('s').replace(['_', '-', ' '], "").as_str(),
             "functioncall" | "toolcall" | "tooluse"
         )
-}
-
-/// What the template knows as `bos_token` and `eos_token`. Each is empty if there is no such token.
-struct Delimiters {
-    bos: String,
-    eos: String,
-}
-
-impl Delimiters {
-    /// Some templates, such as Phi's, close every conversation with the end-of-text token.
-    fn without_end<'a>(&self, text: &'a str) -> &'a str {
-        text.strip_suffix(&self.eos).unwrap_or(text)
-    }
 }
 
 impl ChatTemplate {
@@ -190,10 +175,14 @@ impl ChatTemplate {
     }
 
     /// An error completes a sentence that starts with the record's place.
-    pub fn render(&self, Conversation { json, field, variant }: &Conversation) -> Result<Rendered, String> {
-        let rendered = self.render_record(json, field);
+    pub fn render(
+        &self,
+        Conversation { json, field, variant }: &Conversation,
+        ledger: &Ledger,
+    ) -> Result<Rendered, String> {
+        let rendered = self.render_record(json, field, ledger);
         let Some((json, problem)) = variant else { return rendered };
-        match (rendered, self.render_record(json, field)) {
+        match (rendered, self.render_record(json, field, &NO_LEDGER)) {
             (Ok(one), Ok(other)) if one.text == other.text && one.assistant == other.assistant => Ok(one),
             (Err(refusal), Err(_)) => Err(format!("{refusal}. It also {problem}")),
             _ => Err(problem.clone()),
@@ -202,11 +191,13 @@ impl ChatTemplate {
 
     /// Whatever it leaves out.
     fn render_probe(&self, json: &str) -> Option<Rendered> {
-        self.render_with_mask(&Dialogue::of_record(&jinja::parse_json(json).ok()?, "messages").ok()?).ok()
+        let dialogue = Dialogue::of_record(&jinja::parse_json(json).ok()?, "messages").ok()?;
+        self.with_mask(&dialogue, self.render_some(&dialogue, &dialogue.messages, false).ok()?).ok()
     }
 
-    fn render_record<'t>(&'t self, json: &str, field: &str) -> Result<Rendered, String> {
+    fn render_record<'t>(&'t self, json: &str, field: &str, ledger: &Ledger) -> Result<Rendered, String> {
         let mut dialogue = Dialogue::of_record(&jinja::parse_json(json).map_err(refusal)?, field)?;
+        unread::check_record(&dialogue, ledger)?;
         let source = &self.template_for(&dialogue).source;
         for message in &mut dialogue.messages {
             if let Some(standard) = spellings::with_standard_role(message, source) {
@@ -215,19 +206,20 @@ impl ChatTemplate {
         }
         self.decode_arguments(&mut dialogue);
         if are_schemas(&dialogue.tools) {
-            return self.render_whole(&dialogue);
+            return self.render_whole(&dialogue, ledger);
         }
         // Other tools do no harm if the text is what it should be, as with a template that prints none.
         let decoded = dialogue.tools.as_text().and_then(jinja::parse_json_text).filter(are_schemas);
         let none_and_one = || Vec::from_iter(["[]", "[{}]"].into_iter().flat_map(jinja::parse_json));
         let meant = decoded.map_or_else(none_and_one, |tools| vec![tools]);
-        let with_tools =
-            |tools: &Value<'t>| self.render_whole(&Dialogue { tools: tools.clone(), ..dialogue.clone() });
+        let with_tools = |tools: &Value<'t>| {
+            self.render_whole(&Dialogue { tools: tools.clone(), ..dialogue.clone() }, &NO_LEDGER)
+        };
         with_tools(&meant[0])?;
         let is_right = |rendered: &Rendered| {
             meant.iter().all(|tools| with_tools(tools).is_ok_and(|it| it.text == rendered.text))
         };
-        self.render_whole(&dialogue).ok().filter(is_right).ok_or_else(|| {
+        self.render_whole(&dialogue, ledger).ok().filter(is_right).ok_or_else(|| {
             "has tools that are not a list of objects; if they are JSON text, decode it".into()
         })
     }
@@ -244,17 +236,55 @@ impl ChatTemplate {
     }
 
     /// In the first spelling of which the template leaves nothing out.
-    fn render_whole<'t>(&'t self, dialogue: &Dialogue<'t>) -> Result<Rendered, String> {
+    fn render_whole<'t>(&'t self, dialogue: &Dialogue<'t>, ledger: &Ledger) -> Result<Rendered, String> {
         let check = |dialogue: &Dialogue<'t>| {
             tracers::check(dialogue, &|messages| Ok(self.render_some(dialogue, messages, false)?.text))
         };
-        let Err(problem) = check(dialogue) else { return self.render_with_mask(dialogue) };
+        let Err(problem) = check(dialogue) else { return self.render_and_account(dialogue, ledger) };
         let others = spellings::others(&dialogue.messages, &self.template_for(dialogue).source);
         let mut others = others.into_iter().map(|messages| Dialogue { messages, ..dialogue.clone() });
-        match others.find(|it| check(it).is_ok()) {
-            Some(other) => self.render_with_mask(&other),
-            None => Err(unknown_answer(&dialogue.messages).unwrap_or(problem)),
+        if let Some(other) = others.clone().find(|it| check(it).is_ok() && !self.repeats_a_tag(it, dialogue))
+        {
+            return self.render_and_account(&other, ledger);
         }
+        // What is wrong with a spelling that the template takes says more than that it refuses another.
+        let is_taken = |it: &Dialogue<'t>| self.render_some(it, &it.messages, false).is_ok();
+        let of_another = (!is_taken(dialogue)).then(|| check(&others.find(is_taken)?).err()).flatten();
+        Err(unknown_answer(&dialogue.messages).or(of_another).unwrap_or(problem))
+    }
+
+    /// Whether a spelling has put tags into a content although the template prints those itself.
+    fn repeats_a_tag<'t>(&'t self, respelled: &Dialogue<'t>, written: &Dialogue<'t>) -> bool {
+        let content =
+            |it: &Value| it.field("content").and_then(Value::as_text).unwrap_or_default().to_owned();
+        let question = message("user", "?".into());
+        let text = |messages: &[Value<'t>]| self.render_some(respelled, messages, false).map(|it| it.text);
+        respelled.messages.iter().zip(&written.messages).any(|(new, old)| {
+            spellings::THOUGHT_TAGS.into_iter().any(|tag| {
+                let count = |messages: &[Value<'t>]| text(messages).map_or(0, |it| it.matches(tag).count());
+                let in_content = content(new).matches(tag).count();
+                in_content > content(old).matches(tag).count()
+                    && count(&[question.clone(), new.clone()])
+                        > count(std::slice::from_ref(&question)) + in_content
+            })
+        })
+    }
+
+    fn render_and_account<'t>(
+        &'t self,
+        dialogue: &Dialogue<'t>,
+        ledger: &Ledger,
+    ) -> Result<Rendered, String> {
+        let whole = self.render_some(dialogue, &dialogue.messages, false)?;
+        let render = |messages: &[Value<'t>], more: &[(String, Value<'t>)]| {
+            let variables = [&dialogue.variables[..], more].concat();
+            self.render_some(&Dialogue { variables, ..dialogue.clone() }, messages, false).ok()
+        };
+        unread::check_rendering(dialogue, &whole, &self.template_for(dialogue).source, &render, ledger)?;
+        let roles =
+            dialogue.messages.iter().map(role).filter(|it| *it != "assistant" && !PROMPT_ROLES.contains(it));
+        roles.for_each(|it| ledger.ignore(format!("the role {}, which is taken for a prompt's", quoted(it))));
+        self.with_mask(dialogue, whole)
     }
 
     fn template_for(&self, dialogue: &Dialogue) -> &Parsed {
@@ -280,28 +310,34 @@ impl ChatTemplate {
         Ok(rendered)
     }
 
-    fn render_with_mask<'t>(&'t self, dialogue: &Dialogue<'t>) -> Result<Rendered, String> {
+    fn with_mask<'t>(&'t self, dialogue: &Dialogue<'t>, mut whole: Rendered) -> Result<Rendered, String> {
         let Dialogue { messages, has_loss, .. } = dialogue;
-        let mut whole = self.render_some(dialogue, messages, false)?;
         let answers = Vec::from_iter((0..messages.len()).filter(|turn| is_answer(&messages[*turn])));
         // Such a turn would be rendered, and silently get no loss, unless the template marks it.
         if let Some(problem) = unknown_answer(messages).filter(|_| whole.assistant.len() <= answers.len()) {
             return Err(problem);
         }
         let text_of = |messages: &[_], prompts| Ok(self.render_some(dialogue, messages, prompts)?.text);
-        let find = |turn: usize| find_turn(&whole.text, &messages[..=turn], &self.tokens, &text_of);
+        let turns = || Turns::new(messages, &whole.text, &self.tokens, &text_of);
         let (kept, excluded): (Vec<_>, Vec<_>) = answers.iter().copied().partition(|turn| has_loss[*turn]);
         if !self.template_for(dialogue).template.has_generation_blocks {
-            let turns = kept.into_iter().map(|turn| find(turn).map(|it| self.with_opener(&whole.text, it)));
-            whole.assistant = turns.collect::<Result<_, _>>()?;
+            let turns = turns()?;
+            for turn in kept {
+                whole
+                    .assistant
+                    .extend(turns.of_answer(turn)?.into_iter().map(|it| self.with_opener(&whole.text, it)));
+            }
         } else if whole.assistant.len() == answers.len() {
             let mut answers = answers.iter();
             whole.assistant.retain(|_| answers.next().is_some_and(|turn| has_loss[*turn]));
         } else {
             for turn in excluded {
                 let problem = "that is to have no loss; give a --chat-template with one {% generation %} block for each answer";
-                let Range { start, end } = find(turn).map_err(|_| dialogue.about(turn, problem))?;
-                whole.assistant.retain(|block| block.end <= start || block.start >= end);
+                let parts =
+                    turns().and_then(|it| it.of_answer(turn)).map_err(|_| dialogue.about(turn, problem))?;
+                whole
+                    .assistant
+                    .retain(|block| parts.iter().all(|it| block.end <= it.start || block.start >= it.end));
             }
         }
         Ok(whole)
@@ -331,71 +367,4 @@ fn are_schemas(tools: &Value) -> bool {
         Value::Text(text) => text.is_empty(),
         _ => false,
     }
-}
-
-/// Where the last of `messages`, which is the assistant's, lies in the `whole` conversation's text.
-fn find_turn<'t>(
-    whole: &str,
-    messages: &[Value<'t>],
-    tokens: &Delimiters,
-    render: &impl Fn(&[Value<'t>], bool) -> Result<String, String>,
-) -> Result<Range<usize>, String> {
-    let unclear = || {
-        "has a turn whose text depends on later turns, so the loss mask cannot be worked out; give a \
-         --chat-template that marks the assistant's text with {% generation %}"
-            .to_owned()
-    };
-    let user = message("user", "?".into());
-    let end = end_of_turn(whole, messages, tokens, &user, render)?.ok_or_else(unclear)?;
-    let before = &messages[..messages.len() - 1];
-    let prompt = if before.is_empty() {
-        opening_prompt(&whole[..end], &user, render).ok_or_else(unclear)?
-    } else {
-        let earlier = render(before, false)?;
-        if !whole.starts_with(tokens.without_end(&earlier)) {
-            return Err(unclear());
-        }
-        render(before, true)?
-    };
-    Ok(common_bytes(&prompt, whole)..end)
-}
-
-/// Where the last of `messages` ends in `whole`, or `None` if that is unclear.
-fn end_of_turn<'t>(
-    whole: &str,
-    messages: &[Value<'t>],
-    tokens: &Delimiters,
-    user: &Value<'t>,
-    render: &impl Fn(&[Value<'t>], bool) -> Result<String, String>,
-) -> Result<Option<usize>, String> {
-    let as_prefix = |text: &str| whole.starts_with(text).then_some(text.len());
-    if let Some(end) = as_prefix(&render(messages, false)?) {
-        return Ok(Some(end));
-    }
-    // Some templates write the last turn differently: Qwen3's gives it a thinking block, Phi's follows it with the
-    // end-of-text token, and OLMo 3's ends it with that token in place of the usual one. Render this turn as history, by
-    // adding a user's turn and cutting that off again.
-    let once = render(std::slice::from_ref(user), false)?;
-    let twice = render(&[user.clone(), user.clone()], false);
-    let users_turn = match &twice {
-        Ok(twice) => twice.strip_prefix(&once).or_else(|| twice.strip_prefix(tokens.without_end(&once))),
-        // The template insists that roles alternate.
-        Err(_) => Some(once.strip_prefix(&tokens.bos).unwrap_or(&once)),
-    };
-    let extended = render(&[messages, std::slice::from_ref(user)].concat(), false)?;
-    Ok(users_turn.and_then(|turn| extended.strip_suffix(turn)).and_then(as_prefix))
-}
-
-/// The text before an answer that opens a conversation, given the text up to that answer's end.
-fn opening_prompt<'t>(
-    text: &str,
-    user: &Value<'t>,
-    render: &impl Fn(&[Value<'t>], bool) -> Result<String, String>,
-) -> Option<String> {
-    // Many templates cannot render an empty conversation. Their generation prompt is what they add to another.
-    render(&[], true).ok().or_else(|| {
-        let [without, with] = [false, true].map(|prompts| render(std::slice::from_ref(user), prompts).ok());
-        let prompt = with.as_ref()?.strip_prefix(&without?).filter(|prompt| !prompt.is_empty())?;
-        Some(text[..text.find(prompt)? + prompt.len()].to_owned())
-    })
 }

@@ -5,7 +5,9 @@
 use std::io::Read;
 use std::iter;
 
+use super::account::Ledger;
 use super::files::{Format, InputFile, OnRead};
+use super::layouts::Named;
 use super::records::{self, Record};
 use crate::DataError;
 
@@ -16,7 +18,8 @@ type Fragments<'a> = Box<dyn Iterator<Item = Result<Vec<u8>, DataError>> + Send 
 /// Stop at the first error: what follows it means nothing. Any `mark` follows each document's separator.
 pub(super) fn read<'a>(
     file: &'a InputFile,
-    field: Option<&'a str>,
+    field: Option<Named<'a>>,
+    ledger: &'a Ledger,
     needs_utf8: bool,
     separator: &'a str,
     mark: Option<u8>,
@@ -28,7 +31,7 @@ pub(super) fn read<'a>(
             Err(error) => Box::new(iter::once(Err(file.unreadable(error)))),
         };
     }
-    Box::new(records::read(file, field, on_read).map(move |record| match record? {
+    Box::new(records::read(file, field, ledger, on_read).map(move |record| match record? {
         (number, Record::Document(text)) => {
             if needs_utf8 {
                 records::utf8(&text).map_err(|problem| records::refuse(file, number, problem))?;

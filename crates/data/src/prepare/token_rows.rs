@@ -1,9 +1,14 @@
 //! Records that are tokenized already, as `datasets` and TRL write them.
 //!
-//! Invariant: padding is left out, and a token that any of a record's masks excludes has no loss.
+//! - Padding is left out, a token that any of a record's masks excludes has no loss, and packed samples are set apart.
+//! - Any other value that tells the tokens with a loss apart, or that looks like the bounds of samples, is refused.
+//! - Every error completes a sentence that starts with the record's place.
 
+use super::account::{Ledger, NO_LEDGER};
 use super::files::{InputFile, OnRead};
+use super::layouts::{Kind, Named};
 use super::records::{self, Fields, Record};
+use super::unread::may_choose_the_loss;
 use crate::DataError;
 
 const ATTENTION_MASK: &str = "attention_mask";
@@ -11,13 +16,7 @@ const ATTENTION_MASK: &str = "attention_mask";
 const ANSWER_START: &str = "answer_start_idx";
 /// The collators of transformers take the others for the first.
 const LABELS: [&str; 3] = ["labels", "label", "label_ids"];
-/// The keys of a record that count beside its tokens.
-pub(super) const KEYS: &[&str] = &[
-    ATTENTION_MASK,
-    ANSWER_START,
-    LABELS[0],
-    LABELS[1],
-    LABELS[2],
+const MASKS: [&str; 7] = [
     "completion_mask",
     "assistant_masks",
     "assistant_mask",
@@ -26,93 +25,224 @@ pub(super) const KEYS: &[&str] = &[
     "label_mask",
     "labels_mask",
 ];
+/// TRL's lengths of a row's samples.
+const LENGTHS: &str = "seq_lengths";
+/// They start again with each sample.
+const POSITIONS: &str = "position_ids";
+/// Tokenizers return these, and no trainer of a language model reads them.
+const HARMLESS: [&str; 2] = ["special_tokens_mask", "offset_mapping"];
 /// The label of a token without a loss.
 pub(super) const IGNORED: i64 = -100;
 
 /// Each token, and whether it has a loss.
 pub(super) type TokenRow = Vec<(u32, bool)>;
 
-/// An error completes a sentence that starts with the record's place.
-pub(super) fn parse(record: &Fields, field: &str) -> Result<TokenRow, String> {
-    let list = |key: &str| record.get(key).map(|it| it.get()).filter(|it| it.starts_with('['));
-    let tokens: Vec<u32> = serde_json::from_str(list(field).unwrap_or_default()).map_err(|_| {
+/// The record's samples.
+pub(super) fn parse(record: &Fields, field: &str, ledger: &Ledger) -> Result<Vec<TokenRow>, String> {
+    let tokens: Vec<u32> = serde_json::from_str(record[field].get()).map_err(|_| {
         format!("has a list under {field:?} that holds neither token ids nor messages; use --field")
     })?;
-    let (mut has_loss, mut is_kept) = (vec![true; tokens.len()], vec![true; tokens.len()]);
-    if let Some(json) = record.get(ANSWER_START).map(|it| it.get()).filter(|it| *it != "null") {
-        let prompt = json.parse().ok().and_then(|start: usize| has_loss.get_mut(..start));
-        prompt
-            .ok_or_else(|| {
-                format!("has an {ANSWER_START:?} that is no index of its tokens; repair or remove it")
-            })?
-            .fill(false);
-    }
-    for (key, json) in
-        KEYS.iter().copied().filter(|key| *key != field).filter_map(|key| Some((key, list(key)?)))
-    {
-        let values = serde_json::from_str::<Vec<i64>>(&json.replace("true", "1").replace("false", "0"));
-        let values = values.ok().filter(|it| it.len() == tokens.len());
-        let values = values.ok_or_else(|| {
-            format!("has {key:?} without one integer for each token; repair or remove them")
-        })?;
-        let flags = if key == ATTENTION_MASK { &mut is_kept } else { &mut has_loss };
-        for ((flag, value), token) in flags.iter_mut().zip(values).zip(&tokens) {
-            let (no, yes) = if LABELS.contains(&key) { (IGNORED, i64::from(*token)) } else { (0, 1) };
-            if value != no && value != yes {
-                return Err(format!(
-                    "has {value} in {key:?}, where only {no} or {yes} fits its token; repair or remove them"
-                ));
+    let [mut has_loss, mut is_kept, mut is_first] = [true, true, false].map(|it| vec![it; tokens.len()]);
+    let mut unread = Vec::new();
+    for (key, json) in record.iter().map(|(key, it)| (key.as_str(), it.get())).filter(|it| it.0 != field) {
+        let kind = Kind::of_json(json);
+        let is_list = json.starts_with('[') || kind == Kind::ListAsText;
+        let for_each_token = || {
+            let values = numbers(json).filter(|it| it.len() == tokens.len());
+            values.ok_or_else(|| {
+                format!("has {key:?} without one integer for each token; repair or remove them")
+            })
+        };
+        if is_list && (key == ATTENTION_MASK || LABELS.contains(&key) || MASKS.contains(&key)) {
+            let flags = if key == ATTENTION_MASK { &mut is_kept } else { &mut has_loss };
+            for ((flag, value), token) in flags.iter_mut().zip(for_each_token()?).zip(&tokens) {
+                let (no, yes) =
+                    if LABELS.contains(&key) { (IGNORED as f64, f64::from(*token)) } else { (0.0, 1.0) };
+                if value != no && value != yes {
+                    return Err(format!(
+                        "has {value} in {key:?}, where only {no} or {yes} fits its token; repair or remove them"
+                    ));
+                }
+                *flag &= value == yes;
             }
-            *flag &= value == yes;
+        } else if kind.is_empty() {
+        } else if key == ANSWER_START {
+            let prompt = index(json).and_then(|start| has_loss.get_mut(..start));
+            let problem = || format!("has an {key:?} that is no index of its tokens; repair or remove it");
+            prompt.ok_or_else(problem)?.fill(false);
+        } else if key == POSITIONS {
+            let positions = for_each_token()?;
+            (1..tokens.len()).for_each(|at| is_first[at] |= positions[at] <= positions[at - 1]);
+        } else if key == LENGTHS {
+            let ends =
+                numbers(json).and_then(|it| ends_of(&it)).filter(|it| it.last() == Some(&tokens.len()));
+            let problem = || format!("has {key:?} that do not add up to its tokens; repair or remove them");
+            ends.ok_or_else(problem)?
+                .into_iter()
+                .filter(|it| *it < tokens.len())
+                .for_each(|it| is_first[it] = true);
+        } else {
+            unread.push((key, json));
         }
     }
-    let is_trained =
-        Vec::from_iter(has_loss.iter().zip(&is_kept).map(|(has_loss, is_kept)| *has_loss && *is_kept));
-    let mut unknown = record.iter().filter(|(key, _)| *key != field && !KEYS.contains(&key.as_str()));
-    if let Some((key, _)) =
-        unknown.find(|(key, json)| may_choose_tokens(key) && excludes_more(key, json.get(), &is_trained))
-    {
-        return Err(format!(
+    let (mut samples, mut is_trained) = (Vec::<TokenRow>::new(), vec![false; tokens.len()]);
+    for at in (0..tokens.len()).filter(|at| is_kept[*at]) {
+        match samples.last_mut().filter(|_| !is_first[at]) {
+            Some(sample) => {
+                is_trained[at] = has_loss[at];
+                sample.push((tokens[at], has_loss[at]));
+            }
+            None => samples.push(vec![(tokens[at], has_loss[at])]),
+        }
+    }
+    for (key, json) in unread {
+        if !HARMLESS.contains(&key) {
+            check_unread(key, json, &tokens, &is_trained, &is_first)?;
+        }
+        ledger.ignore_key(key);
+    }
+    ledger.check_has_a_loss(&samples.concat());
+    Ok(samples)
+}
+
+/// A list of numbers or of flags, which may be stored as text.
+fn numbers(json: &str) -> Option<Vec<f64>> {
+    let list = Some(json.trim_matches('"')).filter(|it| it.starts_with('['))?.to_ascii_lowercase();
+    serde_json::from_str(&list.replace("true", "1").replace("false", "0")).ok()
+}
+
+/// pandas makes floats of a column that has a null.
+fn index(json: &str) -> Option<usize> {
+    json.parse().ok().and_then(whole)
+}
+
+fn whole(number: f64) -> Option<usize> {
+    (number >= 0.0 && number.fract() == 0.0 && number < f64::from(u32::MAX)).then_some(number as usize)
+}
+
+fn ends_of(lengths: &[f64]) -> Option<Vec<usize>> {
+    let add = |end: &mut usize, length: &f64| {
+        Some(whole(*length).map(|length| std::mem::replace(end, *end + length) + length))
+    };
+    lengths.iter().scan(0, add).collect()
+}
+
+fn check_unread(
+    key: &str,
+    json: &str,
+    tokens: &[u32],
+    is_trained: &[bool],
+    is_first: &[bool],
+) -> Result<(), String> {
+    let count = tokens.len();
+    let chooses_tokens = match numbers(json) {
+        // Its entries may also be those of the next tokens.
+        Some(values)
+            if values.len() == count || values.len() + 1 == count && !are_bounds(&values, is_first) =>
+        {
+            let is_harmless = |shift: usize| {
+                let mut trained =
+                    (1..count).filter(|at| is_trained[*at]).map(|at| (values[at - shift], tokens[at]));
+                let first = trained.clone().next().map(|it| it.0);
+                let is_off =
+                    first.is_some_and(|it| it < 0.0 || it == 0.0 && (shift > 0 || may_choose_the_loss(key)));
+                trained.clone().all(|(value, token)| value == f64::from(token))
+                    || !is_off && trained.all(|(value, _)| Some(value) == first)
+            };
+            !(values.len() == count && is_harmless(0) || is_harmless(1))
+        }
+        Some(values) if are_bounds(&values, is_first) => {
+            return Err(format!(
+                r#"has {key:?}, which seems to bound packed samples, whose masks may be about the next token; write a record for each, or {LENGTHS:?} with "labels", or remove that key"#
+            ));
+        }
+        _ if json.starts_with(['[', '{']) => may_choose_the_loss(key) && !json.contains('"'),
+        _ => {
+            let is_a_place =
+                ["prompt", "prefix", "start"].iter().any(|it| key.contains(it)) && !key.ends_with("id");
+            let excludes_tokens = |prompt: usize| prompt <= count && is_trained[..prompt].contains(&true);
+            is_a_place && index(json).is_some_and(excludes_tokens)
+                || may_choose_the_loss(key) && (json == "false" || key != "label" && index(json) == Some(0))
+        }
+    };
+    match chooses_tokens {
+        true => Err(format!(
             r#"has {key:?}, which seems to exclude tokens from the loss; write that as "labels" or "loss_mask", or remove that key"#
-        ));
-    }
-    Ok(tokens.into_iter().zip(has_loss).zip(is_kept).filter(|(_, is_kept)| *is_kept).map(|it| it.0).collect())
-}
-
-/// Whether a key's name suggests that it says which tokens have a loss.
-pub(super) fn may_choose_tokens(key: &str) -> bool {
-    let words = ["mask", "label", "weight", "target", "prompt_len", ANSWER_START];
-    ![ATTENTION_MASK, "special_tokens_mask"].contains(&key) && words.iter().any(|word| key.contains(word))
-}
-
-/// Whether the value of such a key excludes a token that `is_trained`. Its entries may be those of the next tokens.
-fn excludes_more(key: &str, json: &str, is_trained: &[bool]) -> bool {
-    if key.contains("prompt_len") {
-        return json.parse().is_ok_and(|prompt| is_trained.iter().take(prompt).skip(1).any(|it| *it));
-    }
-    let Ok(values) = serde_json::from_str::<Vec<f64>>(&json.replace("true", "1").replace("false", "0"))
-    else {
-        return false;
-    };
-    let excludes =
-        |value: f64| if key.contains("mask") || key.contains("weight") { value == 0.0 } else { value < 0.0 };
-    let differs = |shift: usize| {
-        values
-            .iter()
-            .skip(1 - shift)
-            .zip(is_trained.iter().skip(1))
-            .any(|(value, is_trained)| *is_trained && excludes(*value))
-    };
-    match is_trained.len().checked_sub(values.len()) {
-        Some(0) => differs(0) && differs(1),
-        Some(1) => differs(1),
-        _ => false,
+        )),
+        false => Ok(()),
     }
 }
 
-/// Whether any token but a record's first, which nothing in that record predicts, has no loss.
-pub(super) fn has_mask(files: &[InputFile], field: Option<&str>) -> Result<bool, DataError> {
-    for row in files.iter().flat_map(|file| read(file, field, usize::MAX, &|_| ())) {
+/// Whether these are the lengths, the starts or the ends of samples, and other ones than those that are known.
+fn are_bounds(values: &[f64], is_first: &[bool]) -> bool {
+    let count = is_first.len();
+    let as_lengths = ends_of(values).filter(|it| it.last() == Some(&count));
+    let as_places = values.iter().map(|it| whole(*it)).collect::<Option<Vec<_>>>().filter(|it| {
+        let reaches_an_end = it.first() == Some(&0) || it.last().is_some_and(|last| last + 1 >= count);
+        it.is_sorted_by(|a, b| a < b) && it.last().is_some_and(|last| *last <= count) && reaches_an_end
+    });
+    let is_new = |places: Vec<usize>| places.iter().any(|at| (1..count).contains(at) && !is_first[*at]);
+    // NeMo's only start says that a mask is about the next token.
+    values == [0.0] || values.len() > 1 && as_lengths.or(as_places).is_some_and(is_new)
+}
+
+/// How a source's samples end.
+#[derive(Default)]
+pub(super) struct Ends {
+    end_of_text: Option<u32>,
+    samples: u64,
+    /// The longest sample's tokens, and how many are so long.
+    longest: (usize, u64),
+    is_open: bool,
+    has_unmarked_end: bool,
+    has_end_within: bool,
+    /// Whether an end-of-text token has no loss right after a token that has one, and whether any has a loss.
+    has_masked_end: bool,
+    has_trained_end: bool,
+}
+
+impl Ends {
+    pub fn new(end_of_text: Option<u32>) -> Self {
+        Self { end_of_text, ..Self::default() }
+    }
+
+    pub fn see(&mut self, sample: &TokenRow) {
+        let Some(end) = self.end_of_text else { return };
+        let is_end = |token: &(u32, bool)| token.0 == end;
+        self.samples += 1;
+        let (tokens, so_long) = self.longest;
+        self.longest = if sample.len() > tokens {
+            (sample.len(), 1)
+        } else {
+            (tokens, so_long + u64::from(sample.len() == tokens))
+        };
+        self.has_unmarked_end |= self.is_open && !sample.first().is_some_and(is_end);
+        self.is_open = !sample.last().is_some_and(is_end);
+        self.has_end_within |= sample.windows(3).any(|it| is_end(&it[1]));
+        self.has_masked_end |= sample.windows(2).any(|it| it[0].1 && it[1] == (end, false));
+        self.has_trained_end |= sample.contains(&(end, true));
+    }
+
+    /// Whether the end-of-text token shows where each document ends. It does in a stream that was cut into equal blocks.
+    pub fn are_marked(&self, ledger: &Ledger) -> bool {
+        let are_blocks = self.has_end_within && self.longest.1 * 10 >= self.samples * 9;
+        let are_marked = !self.has_unmarked_end || are_blocks;
+        if !are_marked {
+            ledger.warn("records do not all end with the end-of-text token, so they run into each other, and no job on them can have model.document_mask; append that token".into());
+        }
+        are_marked
+    }
+
+    pub fn check_mask(&self, ledger: &Ledger) {
+        if self.has_masked_end && !self.has_trained_end {
+            ledger.warn(r#"masks exclude the end-of-text token after every answer, so a model does not learn to stop; if a "loss_mask" is about the next token, shift it"#.into());
+        }
+    }
+}
+
+/// Whether any token but a sample's first, which nothing in that sample predicts, has no loss.
+pub(super) fn has_mask(files: &[InputFile], field: Option<Named>) -> Result<bool, DataError> {
+    for row in files.iter().flat_map(|file| read(file, field, usize::MAX, &NO_LEDGER, &|_| ())) {
         if row?.iter().skip(1).any(|(_, has_loss)| !has_loss) {
             return Ok(true);
         }
@@ -120,24 +250,29 @@ pub(super) fn has_mask(files: &[InputFile], field: Option<&str>) -> Result<bool,
     Ok(false)
 }
 
-/// Stop at the first error: what follows it means nothing.
+/// Each sample. Stop at the first error: what follows it means nothing.
 pub(super) fn read<'a>(
     file: &'a InputFile,
-    field: Option<&'a str>,
+    field: Option<Named<'a>>,
     vocab: usize,
+    ledger: &'a Ledger,
     on_read: OnRead<'a>,
 ) -> impl Iterator<Item = Result<TokenRow, DataError>> {
-    records::read(file, field, on_read).map(move |record| match record? {
-        (number, Record::Tokens(row)) => match row.iter().find(|(token, _)| *token as usize >= vocab) {
+    let samples = records::read(file, field, ledger, on_read).map(move |record| match record? {
+        (number, Record::Tokens(samples)) => match samples.iter().flatten().find(|it| it.0 as usize >= vocab)
+        {
             Some((token, _)) => {
                 Err(records::refuse(file, number, super::token_arrays::outside(*token, vocab)))
             }
-            None => Ok(row),
+            None => Ok(samples),
         },
         (number, _) => Err(records::refuse(
             file,
             number,
             "has no token ids, as others have; give each kind its own --source",
         )),
+    });
+    samples.flat_map(|it| {
+        it.map_or_else(|error| vec![Err(error)], |samples| samples.into_iter().map(Ok).collect())
     })
 }

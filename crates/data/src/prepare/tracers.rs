@@ -5,7 +5,9 @@
 //! - Tags such as `</think>` split a text, so a template that looks for them treats the copy like the original.
 //! - Only the reasoning of earlier turns may be dropped. See journal/decisions/data/whole-conversations.md.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use regex::Regex;
@@ -20,7 +22,7 @@ const STEM: &str = "zqxj";
 static TRACER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(&format!("(?:{STEM}|Zqxj|ZQXJ)([0-9]+)[qQ]")).expect("the pattern is constant")
 });
-static TAG: LazyLock<Regex> =
+pub(super) static TAG: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"<[^<> \n]{1,24}>|\[/?THINK\]").expect("the pattern is constant"));
 /// These keys of a message are no part of its text.
 const LABELS: [&str; 5] = ["role", "name", "id", "tool_call_id", "type"];
@@ -43,6 +45,8 @@ struct Tracers {
     /// By number, with the index of their message.
     rules: Vec<(usize, Rule)>,
     message: usize,
+    /// By the number of a name's tracer, the id of its call, if that has the name in it.
+    ids: BTreeMap<usize, String>,
 }
 
 /// `render` gives the text of some messages. An error completes a sentence that starts with the record's place.
@@ -50,7 +54,7 @@ pub(super) fn check<'t>(
     dialogue: &Dialogue<'t>,
     render: &impl Fn(&[Value<'t>]) -> Result<String, String>,
 ) -> Result<(), String> {
-    let mut tracers = Tracers { rules: Vec::new(), message: 0 };
+    let mut tracers = Tracers { rules: Vec::new(), message: 0, ids: BTreeMap::new() };
     let last_turn = dialogue.messages.iter().rposition(|it| is_answer(it) || role(it) == "user");
     let mut traced = Vec::new();
     for (index, message) in dialogue.messages.iter().enumerate() {
@@ -60,7 +64,11 @@ pub(super) fn check<'t>(
     }
     let rules = &tracers.rules;
     let text = render(&traced)?;
-    let places = find(&text, rules.len());
+    let mut places = find(&text, rules.len());
+    // Kimi's template prints only an id such as `functions.weather:0`.
+    for (number, id) in &tracers.ids {
+        places[*number] = places[*number].or_else(|| text.find(id));
+    }
     // Those of a message are neighbours.
     let mut number = 0;
     for of_message in rules.chunk_by(|a, b| a.0 == b.0) {
@@ -102,25 +110,42 @@ pub(super) fn check<'t>(
 /// Where each tracer is in `text`.
 fn find(text: &str, count: usize) -> Vec<Option<usize>> {
     let mut places = vec![None; count];
-    for found in TRACER.find_iter(text) {
-        let number = text[found.start() + STEM.len()..found.end() - 1].parse::<usize>();
-        if let Some(place) = number.ok().and_then(|it| places.get_mut(it)) {
-            *place = Some(found.start());
-        }
+    for (number, found) in find_all(text) {
+        places.get_mut(number).into_iter().for_each(|it| *it = Some(found.start));
     }
     places
 }
 
+/// Each tracer in `text`, with its number.
+pub(super) fn find_all(text: &str) -> impl Iterator<Item = (usize, Range<usize>)> {
+    let number = |found: regex::Match| text[found.start() + STEM.len()..found.end() - 1].parse().ok();
+    TRACER.find_iter(text).filter_map(move |found| Some((number(found)?, found.range())))
+}
+
+/// With a tracer at both ends of the words between its tags. `next` gives their numbers.
+pub(super) fn around_words(text: &str, next: &mut dyn FnMut() -> usize) -> String {
+    let (mut traced, mut start) = (String::with_capacity(text.len() + 32), 0);
+    for tag in TAG.find_iter(text).map(|it| it.range()).chain(std::iter::once(text.len()..text.len())) {
+        let piece = &text[start..tag.start];
+        let (words, spaces) = (piece.trim(), piece.len() - piece.trim_start().len());
+        traced.push_str(&piece[..spaces]);
+        if !words.is_empty() {
+            let _ = write!(traced, "{STEM}{}q{words}{STEM}{}q", next(), next());
+        }
+        traced.push_str(&text[start + spaces + words.len()..tag.end]);
+        start = tag.end;
+    }
+    traced
+}
+
 impl Tracers {
-    fn write(&mut self, rule: Rule, text: &mut String) {
-        let _ = write!(text, "{STEM}{}q", self.rules.len());
+    fn next(&mut self, rule: Rule) -> usize {
         self.rules.push((self.message, rule));
+        self.rules.len() - 1
     }
 
     fn one(&mut self, rule: Rule) -> String {
-        let mut tracer = String::new();
-        self.write(rule, &mut tracer);
-        tracer
+        format!("{STEM}{}q", self.next(rule))
     }
 
     /// An error completes [`Dialogue::about`].
@@ -197,20 +222,7 @@ impl Tracers {
     }
 
     fn in_text(&mut self, text: &str, rule: Rule) -> String {
-        let (mut traced, mut start) = (String::with_capacity(text.len() + 32), 0);
-        for tag in TAG.find_iter(text).map(|it| it.range()).chain(std::iter::once(text.len()..text.len())) {
-            let piece = &text[start..tag.start];
-            let (words, spaces) = (piece.trim(), piece.len() - piece.trim_start().len());
-            traced.push_str(&piece[..spaces]);
-            if !words.is_empty() {
-                self.write(rule, &mut traced);
-                traced.push_str(words);
-                self.write(rule, &mut traced);
-            }
-            traced.push_str(&text[start + spaces + words.len()..tag.end]);
-            start = tag.end;
-        }
-        traced
+        around_words(text, &mut || self.next(rule))
     }
 
     /// With a tracer in the place of each value that is no label.
@@ -234,6 +246,12 @@ impl Tracers {
         match calls {
             Value::List(calls) => Value::List(calls.iter().map(|it| self.in_calls(it)).collect()),
             Value::Map(_) => {
+                let name = calls.field("function").unwrap_or(calls).field("name").and_then(Value::as_text);
+                let id = calls
+                    .field("id")
+                    .and_then(Value::as_text)
+                    .filter(|id| name.is_some_and(|it| id.contains(it)));
+                self.ids.extend(id.map(|id| (self.rules.len(), id.to_owned())));
                 if let Some(function @ Value::Map(_)) = calls.field("function") {
                     return calls.with("function", self.in_calls(function));
                 }
