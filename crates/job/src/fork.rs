@@ -93,8 +93,13 @@ impl JobSpec {
         table
     }
 
+    /// The last step that another job has computed for this one, or 0.
+    pub fn forked_at(&self) -> u64 {
+        self.fork.as_ref().map_or(0, |fork| fork.step)
+    }
+
     pub(crate) fn check_fork(&self) -> Result<(), JobError> {
-        let forked_at = self.fork.as_ref().map_or(0, |fork| fork.step);
+        let forked_at = self.forked_at();
         if self.steps < forked_at {
             let problem = format!(
                 "is {}, before step {forked_at}, at which the job is forked; raise it, or fork an earlier --step",
@@ -246,6 +251,21 @@ impl Job {
         spec.find_eval_sets(|key, path| open_data(key, path).map(|set| set.path().to_owned()))?;
         spec.eval.digests = spec.digests_of_sets_in(&made.unwrap_or(self).spec);
         let step = point.step;
+        if made.is_none() && spec.steps == step {
+            let is_new_set = |(name, path)| parent.eval.sets.get(name) != Some(path);
+            let idle = [
+                ("data.path", is_new),
+                ("eval.sets", spec.eval.sets.iter().any(is_new_set)),
+                ("eval.tokens", spec.eval.tokens != parent.eval.tokens),
+            ];
+            if let Some((key, _)) = idle.into_iter().find(|(_, is_changed)| *is_changed) {
+                let problem = format!(
+                    "would have no effect, since the fork ends at step {step}, where it begins; raise `steps`. To only \
+                     evaluate that step, export it, and name that as init.path of a job with steps = 0"
+                );
+                return Err(JobError::key(key, problem).into());
+            }
+        }
         spec.fork = Some(point);
         if named.get("data").is_some_and(|it| it.get("skip_steps").is_some()) {
             spec.add_skips_to_those_of(&parent, step)?;

@@ -145,7 +145,7 @@ impl Rules {
     }
 
     /// In a job file, a number is the whole answer, and binding adds nothing to it.
-    pub(crate) fn has_number(&self) -> bool {
+    pub fn has_number(&self) -> bool {
         self.number.is_some()
     }
 
@@ -264,6 +264,23 @@ impl JobSpec {
         let first = Self { tokens_per_step: self.tokens_at(1).into(), ..self.clone() };
         let for_all_steps = Rule::GateAndUpOfBytes as u64 | Rule::CausalOrder as u64;
         self.rules_that_matter() & !first.rules_that_matter() & for_all_steps
+    }
+
+    /// The rules for this bound job, if it has some that the `others` of its sweep were admitted too early for.
+    pub fn rules_beside<'a>(&self, others: impl Iterator<Item = &'a Self>) -> Option<u64> {
+        let first_unknown = |other: &Self| {
+            let known =
+                TABLE.iter().filter(|row| other.rules.get(row.rule).is_some()).map(|row| row.protocol).max();
+            // A job's other keys can decline these.
+            let may_lack = |row: &Row| [Rule::GateAndUpOfBytes, Rule::CausalOrder].contains(&row.rule);
+            let lacked = TABLE
+                .iter()
+                .filter(|row| Some(row.protocol) > known && (row.matters)(other) && !may_lack(row));
+            lacked.map(|row| row.protocol).min()
+        };
+        let protocol = others.filter(|it| it.fork.is_none()).filter_map(first_unknown).min()?;
+        Some(self.rules.number() & sum_of(|row| row.protocol < protocol))
+            .filter(|it| *it != self.rules.number())
     }
 
     /// The rules that earlier releases may have given to this job's file.

@@ -3,12 +3,31 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use toml::Value;
+use toml::{Table, Value};
 
 use crate::limits::check_name;
 use crate::{JobError, JobSpec};
 
 const KEYS_MAX: usize = 16;
+
+/// Adds to `sweep.keys` the values of a job file, as it was `asked` for, that `job` has lost or that binding will replace.
+///
+/// A key of its own for them could not be read by earlier releases, to which these are only keys without a value.
+pub(crate) fn note_lost_values(asked: &Table, job: &mut Table) {
+    let note = |entry: &Value| {
+        let key = entry.as_str()?.split('=').next()?;
+        let value = value_in(asked, key).filter(|&it| key == "epochs" || value_in(job, key) != Some(it))?;
+        Some(Value::from(format!("{key}={value}")))
+    };
+    let Some(Value::Array(keys)) = value_in(job, "sweep.keys") else { return };
+    let noted = Vec::from_iter(keys.iter().map(|entry| note(entry).unwrap_or_else(|| entry.clone())));
+    job["sweep"]["keys"] = noted.into();
+}
+
+fn value_in<'a>(job: &'a Table, key: &str) -> Option<&'a Value> {
+    let mut names = key.split('.');
+    names.next().and_then(|first| names.try_fold(job.get(first)?, |table, name| table.get(name)))
+}
 
 /// The `[sweep]` section. Never changes the result.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,7 +35,7 @@ const KEYS_MAX: usize = 16;
 pub struct SweepConfig {
     /// A user's jobs with the same name are one sweep.
     pub name: String,
-    /// The dotted keys that its table shows.
+    /// The dotted keys that its table shows. One whose value the job does not keep is followed by `=` and that value.
     pub keys: Vec<String>,
     /// Whether the pool cancels this job if it diverges or falls behind.
     pub stop: bool,
@@ -44,16 +63,32 @@ impl JobSpec {
         check_name("sweep.name", &sweep.name)
     }
 
-    /// The value of each of `sweep.keys` that is set.
+    /// The value that was asked for each of `sweep.keys` that is set.
     pub fn swept_values(&self) -> BTreeMap<String, serde_json::Value> {
-        let table = Value::from(self.to_current_table());
-        let value = |key: &String| key.split('.').try_fold(&table, |table, name| table.get(name)).cloned();
+        self.values_of_keys(|noted| noted.parse().ok())
+    }
+
+    /// Those values as far as the job's own keys have them, which is all that an earlier release has stored.
+    pub fn kept_values(&self) -> BTreeMap<String, serde_json::Value> {
+        self.values_of_keys(|_| None)
+    }
+
+    fn values_of_keys(&self, read: fn(&str) -> Option<Value>) -> BTreeMap<String, serde_json::Value> {
+        let mut table = self.to_current_table();
+        table.remove("epochs");
+        if self.only_evaluates {
+            table.insert("steps".into(), 0.into());
+        }
+        let value = |entry: &String| {
+            let (key, noted) = entry.split_once('=').map_or((&**entry, None), |(key, it)| (key, read(it)));
+            Some((key.to_owned(), noted.or_else(|| value_in(&table, key).cloned())?))
+        };
         let as_json = |value: Value| match serde_json::json!(value) {
             // JSON has no `inf`.
             serde_json::Value::Null => value.to_string().into(),
             json => json,
         };
         let keys = self.sweep.iter().flat_map(|sweep| &sweep.keys);
-        keys.filter_map(|key| Some((key.clone(), as_json(value(key)?)))).collect()
+        keys.filter_map(value).map(|(key, value)| (key, as_json(value))).collect()
     }
 }

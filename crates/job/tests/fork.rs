@@ -203,3 +203,35 @@ fn a_table_in_a_setting_changes_only_the_keys_that_it_names() {
     }
     assert!(!fork(&parent, 5, &["spikes={}"]).unwrap().spec.to_toml().contains("skip_above"));
 }
+
+#[test]
+fn a_fork_may_change_the_type_of_ropes_scaling_or_remove_it() {
+    let yarn =
+        "model.rope_scaling={rope_type='yarn', factor=2.0, original_max_position_embeddings=8, beta_fast=9}";
+    let (_folder, parent) = job(&[yarn]);
+    let scaling = |table: &str| {
+        let child = fork(&parent, 5, &[&format!("model.rope_scaling={table}")]).unwrap();
+        serde_json::json!(child.spec.model.rope_scaling)
+    };
+    assert_eq!(
+        scaling("{rope_type='linear', factor=4}"),
+        serde_json::json!({"rope_type": "linear", "factor": 4.0})
+    );
+    assert_eq!(scaling("{rope_type='llama3', low_freq_factor=1, high_freq_factor=4}")["factor"], 2.0);
+    assert_eq!(scaling("{rope_type='yarn', factor=4}")["beta_fast"], 9.0);
+    assert!(scaling("{}").is_null());
+}
+
+#[test]
+fn a_fork_without_a_step_of_its_own_takes_nothing_new_to_evaluate() {
+    let (folder, parent) = job(&[]);
+    let other = folder.path().join("other");
+    trimtab_data::write_synthetic(&other, 64, &[("c", 40_000)]).unwrap();
+    let [data, set] = ["data.path", "eval.sets.other"].map(|key| format!("{key}={}", other.display()));
+    for setting in [&*data, &set, "eval.tokens=64"] {
+        let refusal = fork(&parent, 20, &[setting]).unwrap_err().to_string();
+        assert!(refusal.contains("would have no effect"), "{refusal}");
+        fork(&parent, 20, &[setting, "steps=21"]).unwrap();
+    }
+    fork(&parent, 20, &[]).unwrap();
+}

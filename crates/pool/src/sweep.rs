@@ -90,10 +90,19 @@ impl Curve {
         }
     }
 
-    fn heldout_at(&self, step: u64) -> Option<f64> {
-        let found = self.evaluations.binary_search_by_key(&step, |it| it.step).ok()?;
-        Some(self.evaluations[found].heldout_loss)
+    /// Without those that a fork has inherited, which may be of other data.
+    pub fn own_evaluations(&self, job: &Job) -> &[Evaluation] {
+        &self.evaluations[self.evaluations.partition_point(|it| it.step <= job.spec.forked_at())..]
     }
+
+    /// A fork gets as long to recover as any run does.
+    fn own_divergence(&self, job: &Job) -> Option<(u64, Spike)> {
+        self.diverged.filter(|(step, _)| *step >= job.spec.forked_at() + DIVERGED_STEPS_MIN)
+    }
+}
+
+fn heldout_at(evaluations: &[Evaluation], step: u64) -> Option<f64> {
+    Some(evaluations[evaluations.binary_search_by_key(&step, |it| it.step).ok()?].heldout_loss)
 }
 
 /// Whether `loss` is above `base` by more than this `part` of its size. A model's own loss may be negative.
@@ -112,20 +121,24 @@ fn are_comparable(jobs: [&Job; 2]) -> bool {
 /// Why a run should stop, given all `runs` of its sweep.
 pub(crate) fn reason_to_stop((job, curve): (&Job, &Curve), runs: &[(&Job, &Curve)]) -> Option<String> {
     let (spec, rule) = (&job.spec, job.spec.sweep.as_ref().filter(|rule| rule.stop)?);
-    if let Some((_, spike)) = curve.diverged.filter(|(step, _)| *step == curve.last_step) {
+    if let Some((_, spike)) = curve.own_divergence(job).filter(|(step, _)| *step == curve.last_step) {
         let Spike { usual_loss, peak_loss, first_step, .. } = spike;
         return Some(format!(
             "diverged: its loss rose from {usual_loss:.2} to {peak_loss:.2} after step {first_step}"
         ));
     }
-    let is_a_rival = |(other, its): &&(&Job, &Curve)| are_comparable([job, other]) && its.diverged.is_none();
-    let newest = curve.evaluations.last()?;
+    let is_a_rival =
+        |(other, its): &&(&Job, &Curve)| are_comparable([job, other]) && its.own_divergence(other).is_none();
+    let (evaluations, start) = (curve.own_evaluations(job), spec.forked_at());
+    let newest = evaluations.last()?;
+    let grace_steps = rule.grace_steps.unwrap_or(start + spec.steps.saturating_sub(start) / 4);
     // A rival that has not come as far counts at its own newest step, if this run was behind it then and still is.
-    let lead_of = |(_, rival): &(&Job, &Curve)| {
-        let step = newest.step.min(rival.evaluations.last()?.step);
-        let (own, best) = (curve.heldout_at(step)?, rival.heldout_at(step)?);
+    let lead_of = |(other, rival): &(&Job, &Curve)| {
+        let rival = rival.own_evaluations(other);
+        let step = newest.step.min(rival.last()?.step);
+        let (own, best) = (heldout_at(evaluations, step)?, heldout_at(rival, step)?);
         let is_behind = exceeds(own.min(newest.heldout_loss), best, rule.behind);
-        (is_behind && step >= rule.grace_steps.unwrap_or(spec.steps / 4)).then_some((step, own, best))
+        (is_behind && step >= grace_steps).then_some((step, own, best))
     };
     let (step, own, best) =
         runs.iter().filter(is_a_rival).filter_map(lead_of).min_by(|a, b| a.2.total_cmp(&b.2))?;
@@ -158,6 +171,28 @@ mod tests {
         assert!(!stops(&caught_up, &rival) && !stops(&overfitted, &rival));
         let within_grace = run("seed=1", &[1.0], None);
         assert!(!stops(&run("seed=1", &[5.0, 4.0, 3.0], None), &within_grace));
+    }
+
+    #[test]
+    fn a_fork_is_judged_only_by_its_own_steps_and_those_of_its_rivals() {
+        let forked = |step, heldout: &[f64], spike| {
+            let (mut job, curve) = run("seed=1", heldout, spike);
+            job.spec.fork = Some(trimtab_job::ForkPoint { job: "parent".into(), step });
+            (job, curve)
+        };
+        let early = forked(25, &[0.1, 3.0, 2.5, 2.0, 1.5, 1.0], None);
+        let late = |own: &[f64]| forked(100, &[&[0.1; 4], own].concat(), None);
+        assert!(
+            !stops(&forked(25, &[0.1, 3.0, 2.5], None), &late(&[3.0])),
+            "the parent's losses are no rival's"
+        );
+        assert!(!stops(&late(&[]), &early) && stops(&late(&[3.0, 2.5]), &early));
+        let just_begun = forked(140, &[0.1, 0.1, 0.1, 0.1, 0.1, 3.0], None);
+        assert!(!stops(&just_begun, &early), "its grace counts from its own start");
+        let spike =
+            Spike { first_step: 51, last_step: None, usual_loss: 2.0, peak_loss: 9.0, kept_step: None };
+        let [inherited, own] = [75, 50].map(|step| forked(step, &[3.0, 2.0, 9.0], Some(spike)));
+        assert!(!stops(&inherited, &inherited) && stops(&own, &own));
     }
 
     #[test]

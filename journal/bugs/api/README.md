@@ -86,3 +86,6 @@
 | [Every connection](one-user-held-every-connection.md) | One user could hold all connections of a server. |
 | [Two places](one-name-in-two-places.md) | One job file trained on other data, depending on where it was run. |
 | [Zero steps](zero-steps-in-a-folder-and-a-sweep.md) | A job of zero steps blocked its own tuning, and a sweep takes it for one of one step (open). |
+| [CN7, TB5](cn7-tb5-values-that-a-sweep-lost.md) | A sweep lost the values of `epochs` and of zero steps, and mixed rules. |
+| [CN20, CN21](cn20-cn21-a-parents-losses.md) | A parent's held-out losses counted as its fork's. |
+| [RS5](rs5-another-type-of-rope.md) | A fork could not change the type of RoPE's scaling. |

@@ -30,5 +30,4 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 | OP4, OP5 | An admitted job stalls while it is archived, or at its last step. |
 | OP7 to OP11 | The fleet guide's commands on Slurm, a prune's leftovers, and a dry run that upgrades a pool. |
 | CN3, CN19, DH1 to DH7 | A sound job is shown as stalled after `save.every` is raised, and the figures of progress and of changes are wrong. |
-| CN7, CN20, CN21, RS5 | Sweeps and forks that are refused, cancelled or shown wrongly. |
 | RP3, LM7, MA1, MA2, MA6, MA7 | Hosts pass 1.3 times the mean load, and experts serve late on 128 machines. |

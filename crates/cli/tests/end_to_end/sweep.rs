@@ -1,6 +1,6 @@
 //! A sweep is queued once, trimmed while no client watches, and cancelled as a whole.
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::{Workspace, wait_until};
 
@@ -157,13 +157,57 @@ fn a_repeated_sweep_gives_moved_data_to_a_job_that_its_owner_has_changed() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it is taken for another member")]
 fn a_sweep_tells_zero_steps_from_one() {
     let workspace = Workspace::new();
     workspace.run("cluster up --dir pool --hosts 2");
-    let ended = workspace.try_run("sweep job.toml --dir pool --no-wait --vary steps=0,1");
-    assert!(!ended.stderr.contains("sweep.name"), "it is taken for another member");
-    assert_eq!(workspace.run("queue --dir pool").len(), 2, "{ended:?}");
+    for _ in 0..2 {
+        let runs = workspace.run(
+            "sweep job.toml --dir pool --no-wait --vary steps=0,1 --vary balance.capacity_factor=2.0,3.0",
+        );
+        let values =
+            runs.iter().map(|run| json!([run["values"]["steps"], run["values"]["balance.capacity_factor"]]));
+        assert_eq!(Value::from_iter(values), json!([[0, 2.0], [0, 3.0], [1, 2.0], [1, 3.0]]));
+    }
+}
+
+#[test]
+fn a_sweep_tells_epochs_apart_although_its_jobs_have_one_name() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let sweep =
+        format!("sweep job.toml --dir pool --no-wait --set name={} --vary epochs=0.01,0.02", "n".repeat(64));
+    for _ in 0..2 {
+        let values = workspace.run(&sweep).into_iter().map(|run| run["values"]["epochs"].clone());
+        assert_eq!(Vec::from_iter(values), [0.01, 0.02]);
+    }
+}
+
+#[test]
+fn a_later_job_of_a_sweep_gets_no_rule_that_the_others_were_admitted_without() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    let sweep = "sweep job.toml --dir pool --no-wait --set spikes.skip_above=6";
+    let has_rules = |run: Value| {
+        let status = workspace.ask(&format!("status {}", run["id"].as_str().unwrap()));
+        status["job_file"].as_str().unwrap().lines().any(|it| it.starts_with("rules = ") && it != "rules = 0")
+    };
+    let rules_of =
+        |flags: &str| Vec::from_iter(workspace.run(&format!("{sweep} {flags}")).into_iter().map(has_rules));
+    assert_eq!(rules_of("--vary seed=1,2 --set sweep.name=new"), [true; 2]);
+    // An earlier release has bound a job like this.
+    assert_eq!(rules_of("--vary seed=1 --set rules=0"), [false]);
+    for _ in 0..2 {
+        assert_eq!(rules_of("--vary seed=1,2"), [false; 2]);
+    }
+}
+
+#[test]
+fn a_fork_never_shows_its_parents_held_out_loss() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    workspace.run("submit job.toml --dir pool --id parent --set steps=4 --set eval.every=2");
+    workspace.run("fork parent --dir pool --id wide --set model.rope_theta=7");
+    let heldout = |job| workspace.ask(&format!("status {job}"))["recent"]["heldout_loss"].clone();
+    assert!(heldout("parent").is_number() && heldout("wide").is_null());
 }

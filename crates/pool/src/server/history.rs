@@ -123,7 +123,7 @@ async fn recent_figures(
     let records = timeout(RECENT_TIMEOUT, read_steps(leader, view, first, count)).await;
     let slow = |_| ApiError::unavailable("the hosts are slow to answer");
     let records = records.map_err(slow)??;
-    let forked_at = view.submission.job.spec.fork.as_ref().map_or(0, |fork| fork.step);
+    let forked_at = view.submission.job.spec.forked_at();
     let mut recent = summarize(&records, forked_at);
     // A record that this leader has not committed may have come from an archive, without that step.
     if let Some(Spike { kept_step: kept_step @ Some(_), .. }) =
@@ -136,7 +136,8 @@ async fn recent_figures(
     }
     let every = view.submission.job.spec.eval.every;
     let evaluated_step = view.saved_step.checked_div(every).unwrap_or(0) * every;
-    if let Some(recent) = recent.as_mut().filter(|it| it.heldout_loss.is_none() && evaluated_step > 0) {
+    if let Some(recent) = recent.as_mut().filter(|it| it.heldout_loss.is_none() && evaluated_step > forked_at)
+    {
         let earlier = timeout(RECENT_TIMEOUT, read_steps(leader, view, evaluated_step, 1)).await;
         // The other figures are shown without it, and not cached.
         let Ok(Ok(earlier)) = earlier else { return Ok(Some(recent.clone())) };

@@ -42,7 +42,7 @@ impl RecentCache {
     }
 }
 
-/// `None` if there are no records. Those up to step `forked_at` say nothing of this job's speed.
+/// `None` if there are no records. Those up to step `forked_at` say nothing of this job's speed, and may have evaluated other data.
 pub(super) fn summarize(records: &[StepRecord], forked_at: u64) -> Option<Recent> {
     let (first, last) = (records.first()?, records.last()?);
     let dropped = records.iter().map(StepRecord::dropped).sum();
@@ -60,6 +60,7 @@ pub(super) fn summarize(records: &[StepRecord], forked_at: u64) -> Option<Recent
         *dropped += source.dropped;
         *assignments += source.tokens * assignments_per_token;
     }
+    let own = &records[records.partition_point(|record| record.step <= forked_at)..];
     let spike = last.spike.filter(|spike| spike.last_step.is_none_or(|step| step > forked_at));
     Some(Recent {
         // A fork has none of its parent's earlier steps.
@@ -69,11 +70,9 @@ pub(super) fn summarize(records: &[StepRecord], forked_at: u64) -> Option<Recent
         from_step: first.step,
         to_step: last.step,
         loss: last.loss,
-        heldout_loss: records.iter().rev().find_map(|record| record.heldout_loss),
-        heldout_by_set: records.iter().flat_map(|record| record.heldout_by_set.clone()).collect(),
-        tokens_per_second: median_speed(
-            &records[records.partition_point(|record| record.step <= forked_at)..],
-        ),
+        heldout_loss: own.iter().rev().find_map(|record| record.heldout_loss),
+        heldout_by_set: own.iter().flat_map(|record| record.heldout_by_set.clone()).collect(),
+        tokens_per_second: median_speed(own),
         busiest_host: busiest_host(layers.clone().flat_map(of_layer).map(|layer| &layer.host_load)),
         overridden_share: share(overridden, assignments),
         rerouted_share: share(rerouted, assignments),

@@ -27,10 +27,12 @@ pub(super) fn admit_without_id(
 ) -> Result<(JobId, Job), ApiError> {
     check_may_submit(server, caller)?;
     let spec = parse(&server.data_roots, &submission.job_file)?;
-    let admit_as = |id: Option<&JobView>| {
-        let submission = Submission { id: id.map(|view| view.shown_id.clone()), ..submission.clone() };
+    let admit_file = |id: Option<&JobView>, job_file: String| {
+        let submission =
+            Submission { id: id.map(|view| view.shown_id.clone()), job_file, ..submission.clone() };
         admit(server, leader, caller, submission).map(|(job, _)| job)
     };
+    let admit_as = |id: Option<&JobView>| admit_file(id, submission.job_file.clone());
     let Some(sweep) = spec.sweep.as_ref().filter(|sweep| !sweep.keys.is_empty()) else {
         return Ok((uid_to_add(leader, None)?, admit_as(None)?));
     };
@@ -39,16 +41,19 @@ pub(super) fn admit_without_id(
     let checked = |job: Job| {
         members.iter().try_for_each(|view| check_same_inputs(view, &job, &sweep.name)).map(|()| job)
     };
+    let as_kept = |job: &Job| combination(job, job.spec.kept_values());
     // A member keeps the defaults of the release that admitted it, and that may have admitted several with these values.
     let as_member = |spec: &JobSpec| {
         let (values, mut refusal) = (spec.swept_values(), None);
-        // A value can be missing, as an empty table is. Only the name has it then.
+        // A value can be missing, as an empty table is, or as an earlier release left `epochs`. Only the name has it then.
         let has_them = |its: &JobSpec| {
-            its.swept_values() == values && (values.len() == sweep.keys.len() || its.name == spec.name)
+            let (theirs, has_name) = (its.swept_values(), its.name == spec.name);
+            theirs == values && (values.len() == sweep.keys.len() || has_name)
+                || has_name && theirs == its.kept_values() && theirs == spec.kept_values()
         };
         for view in members.iter().filter(|view| has_them(&view.submission.job.spec)) {
             refusal = Some(match admit_as(Some(view)) {
-                Ok(job) if combination(&view.submission.job) == combination(&job) => {
+                Ok(job) if as_kept(&view.submission.job) == as_kept(&job) => {
                     return Some(checked(job).map(|job| (view.id.clone(), job)));
                 }
                 Ok(_) => {
@@ -62,14 +67,18 @@ pub(super) fn admit_without_id(
     if let Some(outcome) = as_member(&spec) {
         return outcome;
     }
-    let job = checked(admit_as(None)?)?;
+    let mut job = checked(admit_as(None)?)?;
     // Binding has followed the links in swept paths.
     if let Some(outcome) = as_member(&job.spec) {
         return outcome;
     }
-    let mut hasher = blake3::Hasher::new();
-    hasher
-        .update(format!("{:?}", (&server.pool_id, &caller.user, &sweep.name, combination(&job))).as_bytes());
+    // Its losses are compared with the others', so it computes as they do, also after an upgrade.
+    let rules = job.spec.rules_beside(members.iter().map(|view| &view.submission.job.spec));
+    if let Some(rules) = rules.filter(|_| !spec.rules.has_number()) {
+        job = admit_file(None, format!("rules = {rules}\n{}", submission.job_file))?;
+    }
+    let (mut hasher, combination) = (blake3::Hasher::new(), combination(&job, job.spec.swept_values()));
+    hasher.update(format!("{:?}", (&server.pool_id, &caller.user, &sweep.name, combination)).as_bytes());
     loop {
         let id = uid_to_add(leader, Some(&hasher.finalize().to_hex()[..16]))?;
         if leader.owner(&id).is_none() || leader.job(&id).is_ok_and(|view| is_member(&view)) {
@@ -82,9 +91,8 @@ pub(super) fn admit_without_id(
 }
 
 /// What tells a sweep's jobs apart. The fingerprint covers neither the keys that leave the result alone nor an empty table.
-fn combination(job: &Job) -> String {
-    serde_json::json!([job.spec.swept_values(), job.fingerprint().to_string(), job.spec.model.args])
-        .to_string()
+fn combination(job: &Job, values: BTreeMap<String, serde_json::Value>) -> String {
+    serde_json::json!([values, job.fingerprint().to_string(), job.spec.model.args]).to_string()
 }
 
 fn digests_by_path(Job { spec, data_digest, .. }: &Job) -> BTreeMap<&Path, String> {

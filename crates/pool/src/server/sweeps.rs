@@ -108,7 +108,7 @@ pub(super) async fn show(
 }
 
 fn describe(server: &Server, view: &JobView, curve: &Curve) -> SweepRun {
-    let (status, all) = (server.job_status(view), &curve.evaluations);
+    let (status, all) = (server.job_status(view), curve.own_evaluations(&view.submission.job));
     let stride = all.len().div_ceil(LISTED_EVALUATIONS_MAX).max(1);
     SweepRun {
         job: JobStatus { loss: curve.loss, ..status },
