@@ -29,9 +29,12 @@ fn nothing_is_lost_that_the_links_could_have_carried() {
     assert_eq!(outcomes.filter(|(_, broken)| !broken.is_empty()).collect::<Vec<_>>(), []);
 }
 
+fn is_a_loss(violation: &Violation) -> bool {
+    violation.detail.contains("no host that stays has")
+}
+
 fn assert_loses_a_file(bug: Bug) {
     LazyLock::force(&SIMULATOR);
-    let is_a_loss = |violation: &Violation| violation.detail.contains("no host that stays has");
     let catch = |seed| Some((seed, run(seed, Some(bug)).into_iter().find(is_a_loss)?));
     let among = |first: u64| (first..first + SEEDS_AT_ONCE).into_par_iter().find_map_first(catch);
     let mut firsts = (0..SEEDS_TO_CATCH).step_by(SEEDS_AT_ONCE as usize);
@@ -52,5 +55,14 @@ fn a_spot_host_that_trusts_an_unread_copy_is_caught() {
 
 #[test]
 fn history_that_goes_before_the_state_is_caught() {
-    assert_loses_a_file(Bug::HandsHistoryOverFirst);
+    let mut scenario = Scenario { hosts_wanted: 2, spot_hosts: 0, ..Scenario::for_notices(0) };
+    (scenario.layout.host_count, scenario.layout.racks, scenario.snapshot_every) = (3, 1, None);
+    LazyLock::force(&SIMULATOR);
+    let [sound, broken] = [None, Some(Bug::HandsHistoryOverFirst)].map(|bug| {
+        plant(bug);
+        SIMULATOR.run_notices_after_a_long_history(0, &scenario, &Targets::new()).violations
+    });
+    plant(None);
+    assert_eq!(sound, []);
+    assert!(broken.iter().any(is_a_loss), "the bug went unnoticed");
 }

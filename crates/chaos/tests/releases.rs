@@ -92,9 +92,8 @@ fn partners_wait_for_a_host_that_restarts_even_if_its_notice_came_with_theirs() 
     }
 }
 
-#[test]
-#[should_panic(expected = "left == right")]
-fn if_all_hosts_leave_with_some_state_the_first_goes_and_the_others_wait_for_it() {
+/// All hosts of a job get their notices. One comes back with its disk, and its notice came so long before the others.
+fn restart_one_as_all_leave(ahead_ms: u64) {
     let scenario = Scenario { hosts_wanted: 3, ..pool(3, 0) };
     SIMULATOR.run_script(1, &scenario, &["save.keep_every=0"], |cluster| {
         cluster.wait_until("it saves", |it| it.committed_step() >= Some(6));
@@ -105,15 +104,27 @@ fn if_all_hosts_leave_with_some_state_the_first_goes_and_the_others_wait_for_it(
         // It waits for their rereads, so it is still there when their notices come.
         others.iter().for_each(|&host| _ = cluster.set_ailing(host, Ailment::HungReads, true));
         take_back(cluster, &[first]);
-        cluster.wait(200);
+        cluster.wait(ahead_ms);
         take_back(cluster, &others);
         await_exits(cluster, &[first]);
         others.iter().for_each(|&host| _ = cluster.set_ailing(host, Ailment::HungReads, false));
         cluster.wait(2000);
         cluster.revive(first);
         await_exits(cluster, &others);
-        assert_eq!(missing_on(cluster, [first]), []);
+        assert_eq!(missing_on(cluster, [first]), [], "the step is lost");
     });
+}
+
+#[test]
+fn if_all_hosts_leave_with_some_state_the_first_goes_and_the_others_wait_for_it() {
+    restart_one_as_all_leave(200);
+}
+
+/// This is among the known issues.
+#[test]
+#[should_panic(expected = "the step is lost")]
+fn so_they_do_if_all_notices_come_in_the_same_moment() {
+    restart_one_as_all_leave(0);
 }
 
 #[test]
@@ -128,23 +139,47 @@ fn a_receiver_that_is_slow_to_list_is_used_if_the_quick_one_is_full() {
     });
 }
 
+/// Damages the copies of one shard on the [`PAIR`] in different chunks. If the damage `is_known`, the first host lists it as such.
+fn damage_both_copies(cluster: &mut Scripted<'_>, is_known: bool) {
+    let shard = saved_step(cluster).1.shards.into_iter().max_by_key(|it| it.chunks.len()).unwrap();
+    let name = shard.file.to_string();
+    cluster.recorder().excuse([name.clone()]);
+    for (host, chunk) in PAIR.into_iter().zip(&shard.chunks) {
+        let mut files = cluster.files(host);
+        let mut content = files[&name].to_vec();
+        content[chunk.range.start as usize] ^= 1;
+        content.extend((is_known && host == PAIR[0]).then_some(0));
+        files.insert(name.clone(), content.into());
+        cluster.replace_files(host, files);
+    }
+}
+
 #[test]
 fn a_leaver_stays_until_copies_that_are_both_damaged_are_pieced_together() {
+    for is_known in [false, true] {
+        on_a_job(&pool(3, 0), |cluster| {
+            pause(cluster);
+            damage_both_copies(cluster, is_known);
+            take_back(cluster, &[0]);
+            await_exits(cluster, &[0]);
+            assert_eq!(missing_on(cluster, [1, 2]), [], "known: {is_known}");
+        });
+    }
+}
+
+#[test]
+fn no_leaver_is_let_go_onto_a_partner_whose_notice_is_still_on_its_way() {
     on_a_job(&pool(3, 0), |cluster| {
         pause(cluster);
-        let shard = saved_step(cluster).1.shards.into_iter().max_by_key(|it| it.chunks.len()).unwrap();
-        let name = shard.file.to_string();
-        cluster.recorder().excuse([name.clone()]);
-        for (host, chunk) in PAIR.into_iter().zip(&shard.chunks) {
-            let mut files = cluster.files(host);
-            let mut content = files[&name].to_vec();
-            content[chunk.range.start as usize] ^= 1;
-            files.insert(name.clone(), content.into());
-            cluster.replace_files(host, files);
-        }
+        let delay = Ailment::DelayedLink { delay_ms: 600 };
+        cluster.set_ailing(1, delay, true);
+        take_back(cluster, &[1]);
+        // Only its connection to the leader has taken anything meanwhile, and is held up.
+        cluster.wait(20);
+        cluster.set_ailing(1, delay, false);
         take_back(cluster, &[0]);
         await_exits(cluster, &[0]);
-        assert_eq!(missing_on(cluster, [1, 2]), []);
+        assert_eq!(missing_on(cluster, [2]), []);
     });
 }
 
@@ -235,7 +270,6 @@ fn a_host_whose_disk_cannot_sync_stays_until_its_files_are_elsewhere() {
 const SLOW_DISK: Ailment = Ailment::SlowDisk { sync_ms: 10_000 };
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn partners_whose_syncs_are_slow_hand_over() {
     on_a_job(&pool(3, 0), |cluster| {
         pause(cluster);
@@ -243,6 +277,27 @@ fn partners_whose_syncs_are_slow_hand_over() {
         take_back(cluster, &PAIR);
         await_exits(cluster, &PAIR);
         assert_eq!(missing_on(cluster, [2]), []);
+    });
+}
+
+#[test]
+fn the_last_copies_on_a_disk_with_slow_syncs_are_repaired() {
+    on_a_job(&pool(5, 0), |cluster| {
+        pause(cluster);
+        cluster.set_ailing(0, SLOW_DISK, true);
+        cluster.disrupt(&[1], Disruption::Kill);
+        cluster.wait(60_000);
+        assert_eq!(missing_on(cluster, 2..5), []);
+    });
+}
+
+#[test]
+fn a_host_with_slow_syncs_can_be_drained() {
+    on_a_job(&pool(4, 0), |cluster| {
+        pause(cluster);
+        cluster.set_ailing(0, SLOW_DISK, true);
+        assert!(cluster.order(Order::Drain(0), 120_000));
+        assert_eq!(missing_on(cluster, 2..4), []);
     });
 }
 
@@ -264,7 +319,6 @@ fn a_host_that_returns_empty_is_not_ready_while_its_partner_stands_still() {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
 fn partners_without_a_leader_share_their_links_and_hand_over() {
     for (is_paused, after_ms) in [(true, 0), (false, 0), (true, 5000), (false, 5000)] {
         on_a_job(&pool(4, 0), |cluster| {
@@ -280,6 +334,118 @@ fn partners_without_a_leader_share_their_links_and_hand_over() {
             assert_eq!(missing_on(cluster, [2, 3]), [], "paused: {is_paused}, after {after_ms} ms");
         });
     }
+}
+
+#[test]
+fn slow_syncs_of_the_receivers_leave_no_link_idle() {
+    for (sync_ms, steps, has_leader) in [(5000, 6, true), (500, 150, true), (500, 150, false)] {
+        SIMULATOR.run_script(1, &pool(3, 0), &["save.keep_every=1", "eval.every=0"], |cluster| {
+            cluster.disrupt(&[2], Disruption::Kill);
+            cluster.storage_only.insert(2);
+            cluster.revive(2);
+            cluster.wait_until("it saves", |it| it.committed_step() >= Some(steps));
+            pause(cluster);
+            let manifest = saved_step(cluster).1;
+            let is_kept =
+                |file: &FileId| file.kind.is_state() && manifest.kept.iter().any(|it| it.step == file.step);
+            let kept = Vec::from_iter(
+                cluster.files(0).into_keys().filter(|it| FileId::parse(it).is_some_and(|it| is_kept(&it))),
+            );
+            assert!(kept.len() as u64 >= steps);
+            cluster.set_ailing(2, Ailment::SlowDisk { sync_ms }, true);
+            let server = (!has_leader).then(|| cluster.leader());
+            cluster.disrupt(server.as_slice(), Disruption::Kill);
+            take_back(cluster, &PAIR);
+            await_exits(cluster, &PAIR);
+            let (files, scene) = (cluster.files(2), format!("syncs of {sync_ms} ms, leader: {has_leader}"));
+            assert_eq!(kept.iter().filter(|it| !files.contains_key(*it)).count(), 0, "{scene}");
+            assert_eq!(missing_on(cluster, [2]), [], "{scene}");
+        });
+    }
+}
+
+/// One host trains, so nearly all of the state is one file.
+fn with_one_large_file(script: impl FnOnce(&mut Scripted<'_>)) {
+    on_a_job(&Scenario { hosts_wanted: 1, ..pool(3, 0) }, |cluster| {
+        pause(cluster);
+        assert_eq!(PAIR.map(|host| missing_on(cluster, [host])), [[], []]);
+        script(cluster);
+    });
+}
+
+#[test]
+fn partners_send_one_file_together_that_neither_could_send_in_time() {
+    with_one_large_file(|cluster| {
+        narrow_links(cluster, 20);
+        take_back(cluster, &PAIR);
+        await_exits(cluster, &PAIR);
+        assert_eq!(missing_on(cluster, [2]), []);
+    });
+}
+
+#[test]
+fn the_pieces_of_a_partner_whose_copy_is_damaged_are_sent_again() {
+    for damaged in PAIR {
+        with_one_large_file(|cluster| {
+            let shards = saved_step(cluster).1.shards;
+            let name = shards.iter().max_by_key(|it| it.file.bytes).unwrap().file.to_string();
+            cluster.recorder().excuse([name.clone()]);
+            let mut files = cluster.files(damaged);
+            files.insert(name.clone(), files[&name].iter().map(|byte| byte ^ 1).collect());
+            cluster.replace_files(damaged, files);
+            narrow_links(cluster, 10);
+            take_back(cluster, &PAIR);
+            await_exits(cluster, &PAIR);
+            assert_eq!(missing_on(cluster, [2]), [], "h{damaged} is damaged");
+        });
+    }
+}
+
+#[test]
+fn a_receiver_that_stands_still_for_a_while_gets_nothing_twice() {
+    on_a_job(&pool(3, 0), |cluster| {
+        pause(cluster);
+        narrow_links(cluster, 17);
+        take_back(cluster, &PAIR);
+        cluster.wait(3000);
+        cluster.disrupt(&[2], Disruption::Freeze);
+        cluster.wait(5000);
+        cluster.revive(2);
+        await_exits(cluster, &PAIR);
+        assert_eq!(missing_on(cluster, [2]), []);
+    });
+}
+
+#[test]
+fn a_receiver_that_returns_is_used_at_once_although_another_host_cannot_be_called() {
+    on_a_job(&pool(3, 1), |cluster| {
+        pause(cluster);
+        let server = cluster.leader();
+        cluster.bar_calls(server, 3);
+        cluster.reset_links(3, &[server]);
+        cluster.disrupt(&[2], Disruption::Kill);
+        cluster.wait(2000);
+        narrow_links(cluster, 20);
+        take_back(cluster, &PAIR);
+        cluster.wait(2000);
+        cluster.revive(2);
+        await_exits(cluster, &PAIR);
+        assert_eq!(missing_on(cluster, [2]), []);
+    });
+}
+
+#[test]
+fn what_spot_hosts_have_taken_goes_from_them_to_a_stable_host_that_returns() {
+    on_a_job(&pool(3, 2), |cluster| {
+        pause(cluster);
+        cluster.disrupt(&[2], Disruption::Kill);
+        narrow_links(cluster, 14);
+        take_back(cluster, &PAIR);
+        cluster.wait(18_000);
+        cluster.revive(2);
+        await_exits(cluster, &PAIR);
+        assert_eq!(missing_on(cluster, [2]), []);
+    });
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! The host process. It stores checkpoint files, and trains in whichever generation the leader assigns to it.
 //!
 //! Invariants:
-//! - A host's only durable state is its files, and it makes no decisions. It can therefore miss any number of
+//! - A host's only durable state is its files, and it removes none on its own view. It can therefore miss any number of
 //!   events while it is away, and rejoin without a special recovery.
 //! - It works for at most one generation. If it loses its leader it goes on, until the next one stops or adopts that.
 //! - It serves its files whether or not there is a leader.
 //! - After a notice it goes on as before until the leader lets it leave, even when the time is up. Without a leader it
-//!   spends its notice waiting for the next one, unless it has neither work nor any job's file.
+//!   hands its last copies to its neighbours, and waits for the next one, unless it has neither work nor any job's file.
 //! - A job loads, trains and saves in [`job_process`], which the host can kill. Only bounded replays of logs run here.
 
 mod checkup;
@@ -14,6 +14,7 @@ mod chunk_reader;
 mod data_probe;
 mod drop_log;
 mod engines;
+mod evacuation;
 mod faults;
 mod generation;
 pub mod job_process;
@@ -48,7 +49,7 @@ use tokio::{
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout_at},
 };
-use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind};
+use trimtab_checkpoint::files::{self, BlobStore, Disk, FileClient, FileId, Kind, Peer};
 use trimtab_net::ConnectionError::{NotTrimtab, Version, WrongSecret};
 use trimtab_net::awake::timeout;
 use trimtab_net::collectives::MeshListener;
@@ -61,6 +62,7 @@ use trimtab_protocol::{
     GenerationId, Greeting, Hello, HostInfo, MESSAGE_BYTES_MAX, OUTBOX_MESSAGES, Order, Report,
 };
 
+use crate::evacuation::Evacuation;
 use crate::last_work::LastWork;
 use crate::meter::{Meter, send_with_pulses};
 use job_process::{Host, JobConfig, JobProgram, Starter, Supervisor};
@@ -128,7 +130,10 @@ pub async fn serve_until_notice(
     let mut supervisor =
         Supervisor::new(starter.clone(), blob_store.clone(), mesh_listener.clone(), lender.clone());
     let rosters = Rosters::new(endpoint.clone(), info.heartbeat_timeout);
+    let files =
+        FileClient::new(endpoint.clone(), Some(blob_store.clone())).beside_a_job_of(info.memory_bytes);
     let follow = async {
+        let mut neighbours = Vec::new();
         let (last_work, mut deposed) = (&Mutex::new(LastWork::default()), None);
         loop {
             let lost_at = Instant::now();
@@ -155,10 +160,11 @@ pub async fn serve_until_notice(
                     connect_until_accepted(endpoint, server, hello, blob_store).await
                 })
             });
+            let evacuation = Evacuation::new(&info.peer, blob_store, &files, neighbours.clone());
             let ((mut sender, receiver), leader, _) = tokio::select! {
                 biased;
                 accepted = select_all(calls) => accepted,
-                () = work_without_leader(&mut supervisor, last_work, blob_store, exits_at.clone()) => return,
+                () = work_without_leader(&mut supervisor, last_work, blob_store, evacuation, exits_at.clone()) => return,
             };
             match is_ready.filter(|it| !it.initialized()) {
                 // Waiting for a leader that cannot answer would hold up the upgrade that replaces it.
@@ -183,7 +189,7 @@ pub async fn serve_until_notice(
             tokio::select! {
                 biased;
                 () = send_with_pulses(sender, outbox, info.heartbeat_timeout, (&disk_meter, endpoint), free_bytes, exits_at.clone()) => {}
-                may_leave = follow_orders(&mut supervisor, Orders::new(receiver, rosters.clone()), reports, last_work, &roll_call, is_ready) => if may_leave { return },
+                may_leave = follow_orders(&mut supervisor, Orders::new(receiver, rosters.clone()), reports, last_work, &roll_call, &mut neighbours, is_ready) => if may_leave { return },
                 _ = async { select_all(calls).await }, if servers.len() > 1 => deposed = Some(leader),
             }
             last_work.lock().lose_leader();
@@ -191,10 +197,9 @@ pub async fn serve_until_notice(
             tracing::info!(host = %info.peer.id, "lost the leading server; looking for one");
         }
     };
-    let files =
-        FileClient::new(endpoint.clone(), Some(blob_store.clone())).beside_a_job_of(info.memory_bytes);
     let notice = async {
         let exits_at = exits_at.clone().await;
+        blob_store.take_notice();
         files.hold_nothing_back();
         sleep_until(exits_at).await;
         tracing::warn!(
@@ -355,9 +360,10 @@ async fn work_without_leader(
     supervisor: &mut Supervisor,
     last_work: &Mutex<LastWork>,
     blob_store: &BlobStore,
+    evacuation: Evacuation<'_>,
     exits_at: impl Future<Output = Instant>,
 ) {
-    let lost_at = Instant::now();
+    let (lost_at, mut needs_its_link) = (Instant::now(), evacuation.needs_its_link.subscribe());
     let mut leaving = std::pin::pin!(async {
         let deadline = exits_at.await.max(lost_at + LEADER_AWAITED_WITH_NOTICE);
         // Even a server that does not answer may be restarting, and only a leader knows which copies are the last.
@@ -369,14 +375,26 @@ async fn work_without_leader(
                 std::future::pending().await
             }
         };
-        let _ = timeout_at(deadline, has_nothing_to_lose).await;
+        let may_exit = async {
+            if timeout_at(deadline, has_nothing_to_lose).await.is_err() {
+                let _ = evacuation.is_busy.subscribe().wait_for(|is_busy| !is_busy).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = may_exit => {}
+            never = evacuation.run() => match never {},
+        }
     });
     loop {
         let is_running = last_work.lock().running().is_some();
+        let must_stop = async {
+            let _ = timeout_at(lost_at + LEADERLESS_WORK_MAX, needs_its_link.wait_for(|it| *it)).await;
+        };
         tokio::select! {
             biased;
             () = &mut leaving => return supervisor.stop(),
-            () = sleep_until(lost_at + LEADERLESS_WORK_MAX), if is_running => {
+            () = must_stop, if is_running => {
                 supervisor.stop();
                 last_work.lock().end();
             }
@@ -401,6 +419,7 @@ async fn follow_orders(
     reports: mpsc::Sender<(GenerationId, Report)>,
     last_work: &Mutex<LastWork>,
     roll_call: &watch::Sender<Instant>,
+    neighbours: &mut Vec<Peer>,
     is_ready: Option<&SetOnce<()>>,
 ) -> bool {
     loop {
@@ -413,6 +432,7 @@ async fn follow_orders(
                     tracing::debug!(target: "hand_over", may_leave = true);
                     return true;
                 }
+                Some(Ok(Order::Neighbours(peers))) => *neighbours = peers,
                 Some(Ok(Order::Ready)) => _ = is_ready.map(|it| it.set(())),
                 Some(Ok(Order::CallStandbys)) => _ = roll_call.send_replace(Instant::now() + CALL_STANDBYS_FOR),
                 Some(Ok(Order::Adopt(id, saved_step))) => {

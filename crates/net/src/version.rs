@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::ConnectionError;
 
 /// Raised whenever two releases could misread each other's messages.
-pub const PROTOCOL_VERSION: u32 = 17;
+pub const PROTOCOL_VERSION: u32 = 18;
 /// Never later than the last release's. The protocols before 14 cannot be negotiated.
 const OLDEST_PROTOCOL: u32 = 14;
 

@@ -32,6 +32,13 @@ pub struct AtRisk {
     pub is_paced: bool,
 }
 
+impl AtRisk {
+    /// One that is to get a first copy.
+    pub fn new(file: FileId, risk: Risk, urgency: Urgency) -> Self {
+        Self { file, risk, urgency, leavers: Vec::new(), copies: 1, awaits_repair: false, is_paced: false }
+    }
+}
+
 /// What is known of a job's saved step.
 pub struct Newest {
     /// Its number.

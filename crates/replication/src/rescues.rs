@@ -2,9 +2,11 @@
 //!
 //! Invariants:
 //! - A sender is judged by the bytes a second of all its copies together, since they share its link.
+//! - A holder whose link is idle sends a part of a copy that another has begun.
 //! - No copy is sent twice while its sender will be done in time at that pace.
 //! - Even then, a copy is repeated only over a link that has room for it, since links that are all full would finish nothing.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -23,6 +25,10 @@ const ROOM_FACTOR: f64 = 4.0;
 /// A copy that has all arrived only waits for its target's disk, which gets one part in so many of the time that is left.
 const SYNC_DIVISOR: u32 = 4;
 const LAGS_PER_FILE_MAX: usize = 3;
+/// Any less is a single piece.
+const HELPED_BYTES_MIN: u64 = 16 << 10;
+/// Its target must have had the order for the copy before that to help.
+const HELPED_AFTER: Duration = Duration::from_millis(200);
 
 /// One last copy that is under way.
 pub(crate) struct Rescue {
@@ -40,6 +46,8 @@ pub(crate) struct Rescue {
     pub began_at: Instant,
     /// How much had arrived at the last look, and when that was first seen.
     pub progress: (u64, Instant),
+    /// The other holders that have been asked to send a part.
+    pub helpers: Vec<HostId>,
 }
 
 impl Rescue {
@@ -96,8 +104,9 @@ impl Link {
         self.peak_bytes_per_s = self.peak_bytes_per_s.max(self.bytes_per_s);
     }
 
-    fn has_room(&self) -> bool {
-        self.peak_bytes_per_s > ROOM_FACTOR * self.bytes_per_s
+    /// It may carry up to `helps_bytes_per_s` for another sender besides.
+    fn has_room(&self, helps_bytes_per_s: f64) -> bool {
+        self.peak_bytes_per_s > ROOM_FACTOR * (self.bytes_per_s + helps_bytes_per_s)
     }
 }
 
@@ -115,6 +124,8 @@ pub struct Rescues {
     lags_of_files: BTreeMap<FileId, Vec<HostId>>,
     /// How much of each leaver's paced copies has arrived whole.
     delivered_bytes: BTreeMap<HostId, u64>,
+    /// The holders that are helping, each with the sender toward whose link its bytes count.
+    helping: BTreeMap<HostId, HostId>,
 }
 
 impl Rescues {
@@ -151,10 +162,33 @@ impl Rescues {
         self.by_leaver.get(leaver).into_iter().flatten().map(|turn| (turn, &self.under_way[turn]))
     }
 
-    /// Whether `host` has a last copy under way that goes before one of this `rank`. Partners may share a link, and may have to
+    /// Whether `host` has a last copy on a link that goes before one of this `rank`. Partners may share a link, and may have to
     /// repeat each other's copies.
     pub(crate) fn hold_up(&self, host: &HostId, rank: &Rank) -> bool {
-        self.awaited_by(host).next().is_some_and(|(turn, _)| turn.rank.goes_before(rank))
+        let mut on_the_link = self.awaited_by(host).filter(|(_, it)| it.missing_bytes() > 0);
+        on_the_link.next().is_some_and(|(turn, _)| turn.rank.goes_before(rank))
+    }
+
+    /// Chooses the file and the target of a copy that an idle `helper` is to send a part of. The one with most left is first.
+    pub(crate) fn begin_help(&mut self, helper: &HostId, now: Instant) -> Option<(FileId, HostId)> {
+        let may_be_helped = |it: &Rescue| {
+            it.sender != *helper
+                && it.target.is_some()
+                && !it.helpers.contains(helper)
+                && it.missing_bytes() >= HELPED_BYTES_MIN
+                && now - it.began_at >= HELPED_AFTER
+        };
+        let open =
+            self.awaited_by(helper).filter(|(_, it)| may_be_helped(it) && !self.helping.contains_key(helper));
+        let (&turn, _) = open.min_by_key(|(turn, it)| (turn.rank.urgency(), Reverse(it.missing_bytes())))?;
+        let rescue = self.under_way.get_mut(&turn)?;
+        rescue.helpers.push(helper.clone());
+        self.helping.insert(helper.clone(), rescue.sender.clone());
+        Some((rescue.files[0].clone(), rescue.target.clone()?))
+    }
+
+    pub(crate) fn end_help(&mut self, helper: &HostId) {
+        self.helping.remove(helper);
     }
 
     pub(crate) fn begin(&mut self, turn: Turn, rescue: Rescue) {
@@ -269,8 +303,9 @@ impl Rescues {
             let ahead_bytes: u64 =
                 self.sent_by(holder).filter(|_| is_another).map(Rescue::missing_bytes).sum();
             let bytes = (ahead_bytes + repeated_bytes + rescue.files[0].bytes) as f64;
+            let helps_bytes_per_s = self.helping.get(holder).map_or(0.0, |it| self.links[it].bytes_per_s);
             self.links.get(holder).is_some_and(|link| {
-                link.has_room() && bytes < link.peak_bytes_per_s * rescue.remaining_s(now)
+                link.has_room(helps_bytes_per_s) && bytes < link.peak_bytes_per_s * rescue.remaining_s(now)
             }) && (is_another || targets > 1)
         };
         !rescue.lacks_reports && rescue.hosts().any(is_faster)
@@ -294,7 +329,9 @@ impl Rescues {
         let has_one_target = targets > 1
             && self.sent_by(sender).all(|it| it.target == *target)
             && (stands_still || !leavers.iter().any(is_no_faster_elsewhere));
-        let has_an_idle_holder = leavers.iter().any(|it| self.sent_by(it).next().is_none());
+        let has_an_idle_holder = leavers
+            .iter()
+            .any(|it| self.sent_by(it).next().is_none() && (stands_still || !self.helping.contains_key(it)));
         let is_too_late = match rescue.lacks_reports {
             true => has_one_target && self.links[sender].served.iter().any(|it| Some(it) != target.as_ref()),
             // A repetition that advances began too late to be on time, and another would share the link of the first attempt.

@@ -7,16 +7,12 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 
 | Id | What happens | What is known |
 |---|---|---|
-| TE6 | A leaver exits although both copies of a shard are damaged in different chunks, and the job is lost. | [A fix](../saving/te1-te6-tc5-holes-in-the-new-release-rule.md) passes in the simulator and not on real processes. Probably only the leaver's copy is marked, so nobody rereads the other. |
-| Seeds | 15 of 1,000 seeds of `sim --notices` from 10000 on lose something at the deadline, and 8 of those the newest state. | No host exits early in them. Files are [shared out unevenly or sent twice](../../decisions/saving/letting-a-host-go.md). |
-| TC8b | Repair and a drain never list a last holder whose syncs take 10 s. | The [waiting patch](../saving/g2-tc8-te8-three-lost-hand-overs.md) is about its notice. |
 | TF9b | After a refused deletion and a confirmed `resume`, an old store answers 404 while the order's holders are paused. | `status` should ask whether the record is witnessed. |
 | TF2 | In a pool of two, an order that got 503 is shown as confirmed, and later goes back. | Seeds 88040 and 88315 of 400 show the like for a token. The fallback to the head in `find_confirmed` is suspected. |
 | Ballots | A server on another store that has got its ballot may write to one disk beside a live leader. | This is from reading. Disks enforce no promise, and the exhaustive model has one term at a time. |
 | TA4 | `Trimtab-Revision` gives no 409 after the whole pool was rolled back. | It was not run again under ballots. |
 | TA2 | One spot host halves a job's estimate although both copies go to stable hosts, so a user passes a cap on disk. | `placement/saving.rs` spreads the copies over all hosts. |
 | TC3 | After a prune, a restored job is not marked for a host that its first pool finds faulty later. | [Its fix was undone](../archive/tc3-a-prune-before-a-finding.md). |
-| Notices | A leader that was cut off lets one leaver go onto another whose notice it has not heard yet. | Seed 36 of `sim --notices` showed it until [its checker was changed](../../decisions/project/tests-changed-with-the-five-rules.md). |
 | TG1 to TG4 | On whole layers, a needed host's notice costs the step if another host leaves or dies too, and is waited out in vain in a long first step. | [The entry](../step/rp4-a-notice-to-a-host-that-the-pass-needs.md) has the causes. |
 | TB1 | After a peer freezes, what an unsaved step printed is shown as a saved step's. | An aborted generation leaves its output in the warm engine. |
 

@@ -134,4 +134,7 @@
 | [Taken links](what-took-a-leavers-link.md) | Other work took the leavers' links around a fault. |
 | [TE1, TE6, TC5](te1-te6-tc5-holes-in-the-new-release-rule.md) | Holes that remained after the fixes of CP1 and CP9. |
 | [G8, E1](g8-a-returning-rack-lost-its-last-step.md) | A step was adopted in one rack, and a returning rack lost its last step. |
-| [G2, TC8, TE8](g2-tc8-te8-three-lost-hand-overs.md) | Three lost hand-overs, whose fixes wait as a patch. |
+| [G2, TC8, TE8](g2-tc8-te8-three-lost-hand-overs.md) | Nothing was handed over without a leader, from a disk with slow syncs, or to a host that was being restarted. |
+| [Unheard notice](a-notice-that-the-leader-had-not-heard.md) | A leaver was let go onto a partner whose notice was still on its way. |
+| [Idle links](links-that-idled-or-sent-twice.md) | A leaver's link idled, or carried the wrong thing. |
+| [TK3](tk3-a-hand-over-waited-for-each-sync.md) | A hand-over waited for each of its receivers' syncs. |

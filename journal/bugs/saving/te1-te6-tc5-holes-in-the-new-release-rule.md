@@ -12,4 +12,4 @@
 
 **Cost.** A stable host that cannot be called delays a hand-over's second inventory, though not its first copies.
 
-**TE6 is still open.** Its simulated scene holds, but the tester's case on real processes still loses the job: the leaver exits after 0.1 s. By reading, only the leaver's copy is marked as damaged there, so nobody rereads the other. A leaver's damaged copy should make that one unconfirmed.
+**TE6 took a second fix.** The first held in the simulator and not on real processes, where an `export` had marked the leaver's copy alone. A marked copy kept nobody while the other looked intact, so nobody reread that. Now a leaver's damaged copy makes the staying ones unconfirmed. The test has both scenes, and the tester's case holds.

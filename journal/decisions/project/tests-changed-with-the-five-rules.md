@@ -9,8 +9,8 @@ Four changes loosen a fault test and must be restored. Three more leave a gap th
 We did not fix that, since the proposed change to dealing moves every other seed too. The seed stays, and is judged on every other promise. Its load alone is now an expected failure, `a_host_that_is_lost_after_one_step_without_a_fault_was_level`, which fails CI as soon as the seed holds again.
 A third reviewer, a model, found the four restorations right, and asked that only this very ratio, host and step be excused, which is now so. It also objected that the test was right and that the system is not fixed. That objection stands, and nobody has found the commit that moved this seed's draws.
 
-**Three more came when all fixes first ran together.** A fourth reviewer, a model, accepted the last, and **objected to the first two. Both objections stand.**
-The checker now excuses every seed whose servers are cut off, so it should be restored once a listing carries its host's notice. The second test's timing was changed after a failure, so a test of an early cut should demand that the host is taken back.
+**Three more came when all fixes first ran together.** A fourth reviewer, a model, accepted the last, and **objected to the first two.**
+The checker excused every seed whose servers are cut off. It has been restored since, now that [a listing carries its host's notice](../../bugs/saving/a-notice-that-the-leader-had-not-heard.md). The second test's timing was changed after a failure, so a test of an early cut should demand that the host is taken back.
 
 | Test | What failed | Change |
 |---|---|---|
@@ -18,7 +18,7 @@ The checker now excuses every seed whose servers are cut off, so it should be re
 | `nobody_is_left_out_for_a_link_that_was_silent_for_a_while_and_passes_its_probes` | Its link was cut after the first step. By its log and the code, probes had begun early because no step had been timed, and they failed, so the host was rightly left out. | It waits 10 s before the cut, so that the probes begin after the report. Its cut and its assertions are the same. |
 | `a_job_leaves_slow_disks_in_time_although_only_its_own_process_waits_for_one` | This expected failure searched its seeds for over ten minutes. | Seed 460, which shows the bug, comes second. All others stay. |
 
-The planted bug of history before state is now first caught by seed 407, so that search takes 40 seeds at a time.
+The planted bug of history before state was then first caught by seed 407. Its test now forces the scene, and runs it with and without the bug.
 
 ## Must be restored
 

@@ -13,3 +13,4 @@
 | [forks](forks.md) | A changed job is a new job, which begins with hard links to its parent's files. |
 | [restored-folders](restored-folders.md) | A host syncs each file that it did not write before it lists that file as a copy. |
 | [letting-a-host-go](letting-a-host-go.md) | A host that is away counts as a receiver, and a generator of overlapping notices checks what leavers leave behind. |
+| [last-copies-in-pieces](last-copies-in-pieces.md) | A last copy is read in pieces, so that an idle holder can send some and none travels twice. |

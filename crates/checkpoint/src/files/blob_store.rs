@@ -25,7 +25,7 @@ use std::{
     ops::Range,
     sync::{
         Arc, Weak,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -40,6 +40,7 @@ use tokio::runtime::Handle;
 use tokio::sync::RwLock;
 use tokio::time::{Instant, sleep};
 use trimtab_net::Platform;
+use trimtab_net::Since;
 use trimtab_net::awake::timeout;
 
 use super::acknowledged::{Acknowledged, Continuity};
@@ -76,6 +77,7 @@ const PAGE_BYTES: u64 = 4096;
 /// A check reads in small parts, because a file may be gigabytes long and the host's memory belongs to the
 /// job.
 const CHECK_BYTES_AT_ONCE: u64 = 256 << 10;
+const HASTY_SYNC_MAX: Duration = Duration::from_millis(500);
 /// Syncs that overlap share the device's flushes. Each takes a thread.
 const SYNCS_AT_ONCE: usize = 32;
 /// The reserve is a sixteenth of what is stored and free, and that sum seldom changes.
@@ -127,6 +129,9 @@ pub struct DiskListing {
     pub fencing_token: u64,
     /// If not, the folder may have gone back in time, so the lack of a file proves nothing.
     pub is_sealed: bool,
+    /// Whether its host is about to leave. The leader may not have heard that yet.
+    #[serde(with = "Since::<18>")]
+    pub has_notice: bool,
 }
 
 /// A host's files. Cheap to clone.
@@ -140,6 +145,7 @@ struct Inner {
     acknowledged: Mutex<Acknowledged>,
     reported: Reported,
     fencing_token: AtomicU64,
+    has_notice: AtomicBool,
     /// Held for reading while a file is removed under a token.
     removing: RwLock<()>,
     writing: Mutex<BTreeMap<String, Weak<()>>>,
@@ -186,6 +192,7 @@ impl BlobStore {
                 acknowledged: Mutex::default(),
                 reported: Reported::default(),
                 fencing_token: AtomicU64::new(0),
+                has_notice: AtomicBool::new(false),
                 removing: RwLock::default(),
                 writing: Mutex::default(),
                 puts: AtomicU64::new(0),
@@ -443,19 +450,35 @@ impl BlobStore {
         drop(self.0.removing.write().await);
     }
 
+    /// From now on, every listing says that the host is about to leave.
+    pub fn take_notice(&self) {
+        self.0.has_notice.store(true, Ordering::SeqCst);
+    }
+
     /// Lists the files of one job, or of all.
     pub async fn listing(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
         let (this, job) = (self.clone(), job.cloned());
-        self.compute(async move { this.list_here(job.as_ref()).await }).await
+        self.compute(async move { this.list_here(job.as_ref(), false).await }).await
+    }
+
+    /// Lists all files, for a caller that needs them only as sources. If the disk is slow to sync, they count as unsynced.
+    pub async fn hasty_listing(&self) -> Result<DiskListing, BlobStoreError> {
+        let this = self.clone();
+        self.compute(async move { this.list_here(None, true).await }).await
     }
 
     /// Lists the files of all jobs for a caller that has the listing with the number `known`.
-    pub(super) async fn changes(&self, known: Option<u64>) -> Result<Changes, BlobStoreError> {
+    pub(super) async fn changes(
+        &self,
+        known: Option<u64>,
+        is_hasty: bool,
+    ) -> Result<Changes, BlobStoreError> {
         let this = self.clone();
-        self.compute(async move { Ok(this.0.reported.changes(known, this.list_here(None).await?)) }).await
+        self.compute(async move { Ok(this.0.reported.changes(known, this.list_here(None, is_hasty).await?)) })
+            .await
     }
 
-    async fn list_here(&self, job: Option<&JobId>) -> Result<DiskListing, BlobStoreError> {
+    async fn list_here(&self, job: Option<&JobId>, is_hasty: bool) -> Result<DiskListing, BlobStoreError> {
         let fencing_token = self.0.fencing_token.load(Ordering::SeqCst);
         let free_bytes = with_timeout(0, self.0.disk.free_bytes()).await?;
         // The folder may be sealed, or swapped, while it is read.
@@ -467,13 +490,15 @@ impl BlobStore {
             .into_iter()
             .filter(|entry| job.is_none_or(|job| FileId::job_in_name(&entry.name) == job.as_str()))
             .filter_map(|entry| Some((FileId::parse(&entry.name)?, entry)));
-        let synced = stream::iter(Vec::from_iter(found.map(|(id, entry)| self.sync_found(id, entry))));
+        let gives_up_at = is_hasty.then(|| Instant::now() + HASTY_SYNC_MAX);
+        let synced =
+            stream::iter(Vec::from_iter(found.map(|(id, entry)| self.sync_found(id, entry, gives_up_at))));
         // A put that is running or was interrupted may have left a name that is not durable yet. If a sync
         // fails, as on a disk that has become read-only, the files can still be read but do not count as
         // copies.
         let (mut files, folder_synced) = join(
             synced.buffer_unordered(SYNCS_AT_ONCE).filter_map(ready).collect::<Vec<Held>>(),
-            with_timeout(0, self.0.disk.sync_folder()),
+            with_timeout(0, unless_after(gives_up_at, self.0.disk.sync_folder())),
         )
         .await;
         let damaged = self.0.damaged.lock().clone();
@@ -483,7 +508,8 @@ impl BlobStore {
             held.is_only_unsynced = held.damaged && !is_corrupt;
         }
         files.sort_by(|left, right| left.id.cmp(&right.id));
-        Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed, continuity, fencing_token })
+        let has_notice = self.0.has_notice.load(Ordering::SeqCst);
+        Ok(DiskListing { files, free_bytes, stored_bytes, is_sealed, continuity, fencing_token, has_notice })
     }
 
     /// The files of `job` that may be readable, or the submissions and manifests of all jobs. This waits for no sync, so none
@@ -525,12 +551,12 @@ impl BlobStore {
     }
 
     /// Makes the content of a file durable, unless it is known to be. Returns `None` if the file has gone meanwhile.
-    async fn sync_found(&self, id: FileId, entry: DiskEntry) -> Option<Held> {
+    async fn sync_found(&self, id: FileId, entry: DiskEntry, gives_up_at: Option<Instant>) -> Option<Held> {
         let is_whole = entry.bytes == id.bytes;
         if entry.is_synced || !is_whole || planted(Bug::NoFsync) {
             return Some(Held { id, damaged: !is_whole, is_only_unsynced: false });
         }
-        match with_timeout(id.bytes, self.0.disk.sync(&entry.name)).await {
+        match with_timeout(id.bytes, unless_after(gives_up_at, self.0.disk.sync(&entry.name))).await {
             Err(BlobStoreError::Absent) => None,
             outcome => Some(Held { id, damaged: outcome.is_err(), is_only_unsynced: outcome.is_err() }),
         }
@@ -647,6 +673,17 @@ impl BlobStore {
         writing.retain(|_, claim| claim.strong_count() > 0);
         writing.insert(partial.to_owned(), Arc::downgrade(&claim));
         claim
+    }
+}
+
+async fn unless_after(
+    at: Option<Instant>,
+    sync: impl Future<Output = std::io::Result<()>>,
+) -> std::io::Result<()> {
+    match at {
+        None => sync.await,
+        Some(at) if Instant::now() >= at => Err(std::io::ErrorKind::TimedOut.into()),
+        Some(at) => tokio::time::timeout_at(at, sync).await?,
     }
 }
 

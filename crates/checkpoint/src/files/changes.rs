@@ -96,7 +96,15 @@ mod tests {
             Held { id, damaged, is_only_unsynced: false }
         };
         let (files, continuity) = (files.iter().map(held).collect(), Continuity::default());
-        DiskListing { files, free_bytes: 0, stored_bytes: 0, continuity, fencing_token: 0, is_sealed: true }
+        DiskListing {
+            files,
+            free_bytes: 0,
+            stored_bytes: 0,
+            continuity,
+            fencing_token: 0,
+            is_sealed: true,
+            has_notice: false,
+        }
     }
 
     #[test]

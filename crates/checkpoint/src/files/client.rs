@@ -108,7 +108,7 @@ pub struct FileClient {
     idle: Arc<Mutex<IdleLinks>>,
     hedging: Arc<Hedging>,
     activity: Arc<Activity>,
-    /// If it reads one last copy, the length that this has on the link, once that is known.
+    /// If it reads one piece of a last copy, the length that this has on the link, once that is known.
     compressed_bytes: Option<Arc<AtomicU64>>,
     pub(super) arrivals: Arrivals,
     pub(super) rooms: Arc<Rooms>,
@@ -287,6 +287,11 @@ impl FileClient {
         self.counted_call(peer, request, Bytes::new(), arrived_bytes).await.map(drop)
     }
 
+    /// Has `peer` read from `holder` too, if `id` is on its way there as a last copy. It ends when every piece has a sender.
+    pub async fn help(&self, peer: &Peer, id: &FileId, holder: &Peer) -> Result<(), FileError> {
+        self.order(peer, Request::Help(id.clone(), holder.clone())).await
+    }
+
     /// The files that `peer` is copying, each with the holders that it was given. To order the same copy sends nothing twice.
     pub async fn arriving_at(&self, peer: &Peer) -> Result<Vec<(FileId, Vec<Peer>)>, FileError> {
         match self.call(peer, Request::Arrivals, Bytes::new()).await? {
@@ -344,15 +349,21 @@ impl FileClient {
     }
 
     /// The same for all jobs, but `peer` sends only how its files differ from the `known` ones. Also returns those for the next call.
+    /// If it `is_hasty`, a disk that is slow to sync lists its files as unsynced.
     pub async fn listing_since(
         &self,
         peer: &Peer,
         known: &KnownFiles,
-        fences: bool,
+        (fences, is_hasty): (bool, bool),
         file_count: &AtomicU64,
     ) -> Result<(DiskListing, KnownFiles), FileError> {
         match self
-            .counted_call(peer, Request::ListChanges(known.number, fences), Bytes::new(), file_count)
+            .counted_call(
+                peer,
+                Request::ListChanges(known.number, fences, is_hasty),
+                Bytes::new(),
+                file_count,
+            )
             .await?
         {
             (Reply::Changed(changes), _) => Ok(known.apply(changes)),
@@ -380,6 +391,22 @@ impl FileClient {
         range: Range<u64>,
         hash: Hash,
     ) -> Result<Bytes, FileError> {
+        let bytes = self.read_unchecked(peer, id, range).await?;
+        if large::hash(&bytes).await == hash {
+            return Ok(bytes);
+        }
+        // The check makes the holder mark its copy as damaged, so that the repairer replaces it.
+        let _ = self.check(peer, id).await;
+        Err(FileError::Refused(peer.id.clone(), BlobStoreError::Damaged))
+    }
+
+    /// The caller must check the hash of what it puts together.
+    pub(super) async fn read_unchecked(
+        &self,
+        peer: &Peer,
+        id: &FileId,
+        range: Range<u64>,
+    ) -> Result<Bytes, FileError> {
         let reader = self.load.as_ref().map(|load| load.as_reader_of(&peer.id)).unwrap_or_default();
         let bytes = match (self.own(peer), self.own.as_ref().zip(self.compressed_bytes.as_ref())) {
             (Some(blob_store), _) => blob_store.read(id, range).await.map_err(refused_by(peer))?,
@@ -389,7 +416,7 @@ impl FileClient {
                 let request = Request::Read(id.clone(), range, Reader::LastCopy);
                 match self.counted_call(peer, request, Bytes::new(), compressed_bytes).await? {
                     (Reply::Compressed, bytes) => {
-                        // What cannot be decompressed has the wrong hash, like any other damage.
+                        // What cannot be decompressed has the wrong length.
                         let work = async move { Ok(decompress(&bytes, length).unwrap_or_default().into()) };
                         blob_store.compute(work).await.map_err(refused_by(peer))?
                     }
@@ -398,12 +425,7 @@ impl FileClient {
             }
         };
         self.load.iter().for_each(|load| load.note_arrival(&peer.id, bytes.len()));
-        if large::hash(&bytes).await == hash {
-            return Ok(bytes);
-        }
-        // The check makes the holder mark its copy as damaged, so that the repairer replaces it.
-        let _ = self.check(peer, id).await;
-        Err(FileError::Refused(peer.id.clone(), BlobStoreError::Damaged))
+        Ok(bytes)
     }
 
     async fn order(&self, peer: &Peer, request: Request) -> Result<(), FileError> {

@@ -50,14 +50,16 @@ pub(super) enum Request {
     ReadReplayed(Source),
     /// Name the job's files, or the submissions and manifests of all jobs, without making them durable.
     Name(Option<JobId>),
-    /// Like `List` of all jobs, from a caller that has the listing with this number.
-    ListChanges(Option<u64>, bool),
+    /// Like `List` of all jobs, from a caller that has the listing with this number. The second flag asks for haste.
+    ListChanges(Option<u64>, bool, #[serde(with = "Since::<18>")] bool),
     /// Name the copies that are under way. Protocol 15 added this.
     Arrivals,
     /// Set aside so many bytes of memory for the next request of this connection. Ask again after [`Reply::Queued`].
     Turn(Use, JobId, u64),
     /// Send the payload back.
     Echo,
+    /// Read some of a last copy that is under way from this holder too. Protocol 18 added this, and an earlier host hangs up.
+    Help(FileId, Peer),
 }
 
 impl Request {

@@ -17,6 +17,7 @@ mod hedging;
 mod identity;
 mod large;
 mod messages;
+mod pieces;
 mod precedence;
 mod rooms;
 mod service;
@@ -26,6 +27,7 @@ mod totals;
 mod watch;
 
 pub use acknowledged::Continuity;
+pub use arrivals::noting_arrival;
 pub use blob_store::{BlobStore, BlobStoreError, DiskListing, Held, JobWrites};
 pub use changes::KnownFiles;
 pub use client::{FileClient, FileError};

@@ -3,6 +3,8 @@
 //! Every request is idempotent. During a long request the service sends keepalives, so a client can tell a
 //! slow disk from a dead host.
 
+use std::future::poll_fn;
+use std::task::Poll;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -69,14 +71,20 @@ pub async fn serve(
         };
         let mut work = std::pin::pin!(work);
         loop {
-            let finished = timeout(notices_apart, &mut work).await;
-            let is_last = finished.is_ok();
+            // The caller of a last copy hears at once that its link is free.
+            let awaited = arrival.as_ref().filter(|it| it.is_last_copy() && !it.is_whole());
+            let news = poll_fn(|context| match work.as_mut().poll(context) {
+                Poll::Pending if awaited.is_some_and(|it| it.is_whole()) => Poll::Ready(None),
+                outcome => outcome.map(Some),
+            });
+            let finished = timeout(notices_apart, news).await.ok().flatten();
+            let is_last = finished.is_some();
             let progress = || match &arrival {
                 Some(arrival) => arrival.received_bytes(),
                 None if is_last_copy => 0,
                 None => blob_store.file_count(),
             };
-            let (reply, payload) = finished.unwrap_or_else(|_| match progress() {
+            let (reply, payload) = finished.unwrap_or_else(|| match progress() {
                 0 => (Reply::Working, Bytes::new()),
                 count => (Reply::Progress(count), Bytes::new()),
             });
@@ -117,7 +125,7 @@ async fn answer(
     request: Request,
     payload: Bytes,
 ) -> Result<(Reply, Bytes), BlobStoreError> {
-    if matches!(request, Request::List(_, true) | Request::ListChanges(_, true)) {
+    if matches!(request, Request::List(_, true) | Request::ListChanges(_, true, _)) {
         blob_store.fence_removals().await;
     }
     match request {
@@ -134,8 +142,8 @@ async fn answer(
             return blob_store.compute(work).await;
         }
         Request::Read(id, range, _) => return Ok((Reply::Done, blob_store.read(&id, range).await?)),
-        Request::ListChanges(known, _) => {
-            return Ok((Reply::Changed(blob_store.changes(known).await?), Bytes::new()));
+        Request::ListChanges(known, _, is_hasty) => {
+            return Ok((Reply::Changed(blob_store.changes(known, is_hasty).await?), Bytes::new()));
         }
         Request::List(job, _) => {
             return Ok((Reply::Listed(blob_store.listing(job.as_ref()).await?), Bytes::new()));
@@ -170,6 +178,11 @@ async fn answer(
             let _turn = client.rooms.turn(Use::Copy, &id.job, if is_last_copy { 0 } else { id.bytes }).await;
             let arrival = client.arrivals.join((id, holders), is_last_copy, client);
             blob_store.put(arrival.file().await.ok_or(BlobStoreError::Absent)?, limit).await?;
+        }
+        Request::Help(id, holder) => {
+            if let Some(pieces) = client.arrivals.pieces_of(&id) {
+                Box::pin(pieces.help(client, &holder)).await;
+            }
         }
         Request::Arrivals => return Ok((Reply::Arriving(client.arrivals.routes()), Bytes::new())),
         Request::Turn(..) | Request::Echo => return Ok((Reply::Done, payload)),

@@ -35,7 +35,7 @@ pub(crate) struct Notice {
     pub works_until: Instant,
     shares_links_until: Instant,
     last_copies_due_at: Instant,
-    pub(super) began_at: Instant,
+    pub began_at: Instant,
     ends_at: Instant,
     pub(super) is_let_go: bool,
 }

@@ -192,7 +192,10 @@ impl State {
             }
 
             Event::Reschedule => self.reschedule(),
-            Event::Tick => self.tick(),
+            Event::Tick => {
+                self.tell_neighbours();
+                self.tick();
+            }
             Event::Look => health::look(self),
             Event::RollCall => self.roll_call(),
 

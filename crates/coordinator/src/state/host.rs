@@ -7,6 +7,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trimtab_checkpoint::HostId;
+use trimtab_checkpoint::files::Peer;
 use trimtab_job::Job;
 use trimtab_protocol as protocol;
 use trimtab_protocol::vitals::FromHost;
@@ -43,6 +44,8 @@ pub(crate) struct HostEntry {
     pub lost_info: Option<HostInfo>,
     /// Whether that session had a notice.
     pub had_notice: bool,
+    /// The number of the session that was last told its neighbours, and those.
+    pub told_neighbours: Option<(u64, Vec<Peer>)>,
     pub tenancy: Tenancy,
     /// Until when the copies that it has sent explain a link that looks slow.
     pub sends_repairs_until: Option<Instant>,

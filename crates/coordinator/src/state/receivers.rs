@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::sabotage::{Bug, planted};
+use trimtab_protocol as protocol;
 
-use crate::state::{HostEntry, State};
+use crate::state::{HostEntry, Order, State};
 
 /// A step is not committed on leavers alone while a host that could take it has been away for less than this.
 const EXPECTED_BACK_WITHIN: Duration = Duration::from_secs(30);
@@ -16,6 +17,9 @@ const EXPECTED_BACK_WITHIN: Duration = Duration::from_secs(30);
 const CALLS_APART_MAX: Duration = Duration::from_secs(1);
 /// A new leader knows no spot host until it calls.
 const FIRST_CALLS_WITHIN: Duration = Duration::from_secs(2);
+/// A host's partners are mostly next to it in the order of ids.
+const NEIGHBOURS_MAX: usize = 32;
+const NEIGHBOURS_PROTOCOL: u32 = 18;
 
 /// How far a copy on a host without a notice can be relied on. The least is first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,6 +66,28 @@ impl HostEntry {
 }
 
 impl State {
+    /// Tells each host which stable ones would take its last copies without a leader, whenever that changes.
+    pub(super) fn tell_neighbours(&mut self) {
+        let stable = self.hosts.values().filter(|host| host.tenure() == Tenure::Stable);
+        let infos = stable.filter_map(|it| it.session.as_ref().map(|it| &it.info).or(it.lost_info.as_ref()));
+        let stable = Vec::from_iter(infos.map(|info| info.peer.clone()));
+        for (id, HostEntry { session, told_neighbours, .. }) in &mut self.hosts {
+            let Some(session) = session.as_ref().filter(|it| it.protocol >= NEIGHBOURS_PROTOCOL) else {
+                continue;
+            };
+            let first = stable.partition_point(|peer| peer.id < *id).saturating_sub(NEIGHBOURS_MAX / 2);
+            let first = first.min(stable.len().saturating_sub(NEIGHBOURS_MAX));
+            let neighbours = stable[first..].iter().take(NEIGHBOURS_MAX).filter(|peer| peer.id != *id);
+            let is_told =
+                |(number, told): &(u64, Vec<_>)| *number == session.number && neighbours.clone().eq(told);
+            if !told_neighbours.as_ref().is_some_and(is_told) {
+                let neighbours = Vec::from_iter(neighbours.cloned());
+                self.orders.push(Order::Tell(id.clone(), protocol::Order::Neighbours(neighbours.clone())));
+                *told_neighbours = Some((session.number, neighbours));
+            }
+        }
+    }
+
     /// Whether a leaver has only just called, and others may be about to. Those may be leavers too, whose links a plan must count.
     pub fn are_hosts_calling_back(&self) -> bool {
         let has_just_called =

@@ -191,6 +191,7 @@ impl Generations {
             | Order::CallStandbys
             | Order::Leave
             | Order::Noted(_)
+            | Order::Neighbours(_)
             | Order::Ready => {}
         }
         Some(())

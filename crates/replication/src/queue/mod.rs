@@ -5,6 +5,8 @@
 //! - A host sends its files in the order of their [`Rank`]. Half of its slots are kept for missing copies that have not failed yet.
 //!   While it sends such a copy of a newest step, it begins nothing else but last copies, since that would share the link.
 //! - While a last copy is under way, none of its holders begins anything less urgent, and its target takes other copies one at a time.
+//! - A last copy that has arrived, and waits for its target's disk, holds neither a slot nor anything less urgent.
+//! - Nothing else begins on the link of a host that has just got a notice, until its last copies are known.
 //! - When a last copy first fails, the less urgent ones wait for the next inventory, which puts it before them again.
 //! - A pass's repair that has failed waits for its job's backoff, and then comes behind those that have failed less often. The job's
 //!   other files do not wait.
@@ -24,6 +26,8 @@ use crate::rule::Risk;
 
 /// A file is read, sent, hashed and synced in turn, so it takes several to keep a link full.
 const SENDS_PER_HOST: usize = 8;
+/// With those that have arrived and are being synced, each of which keeps a connection open.
+const OPEN_SENDS_PER_HOST: usize = 64;
 /// A host keeps each file that it receives in memory until that is synced. Last copies may take as much again.
 const INCOMING_BYTES_MAX: u64 = 256 << 20;
 /// A smaller file counts as this much, since each takes a connection and a thread.
@@ -167,10 +171,14 @@ pub struct RepairQueue<Work> {
     /// Requests have none.
     destinations: BTreeMap<Origin, BTreeMap<FileId, Destination>>,
     sends: BTreeMap<Option<HostId>, BTreeSet<Turn>>,
+    /// The last copies that have arrived, and are being synced.
+    arrived: BTreeMap<Option<HostId>, BTreeSet<Turn>>,
     incoming_bytes: BTreeMap<HostId, u64>,
     /// How many copies each host is getting: the others, and the last ones.
     incoming_counts: BTreeMap<HostId, [usize; 2]>,
     rescues: Rescues,
+    /// The leavers whose last copies are not known yet.
+    uncounted: BTreeSet<HostId>,
 }
 
 impl Turn {
@@ -223,8 +231,19 @@ impl JobQueue {
 impl<Work> Default for RepairQueue<Work> {
     fn default() -> Self {
         let (waiting, serial, jobs, destinations, sends, rescues) = Default::default();
-        let (incoming_bytes, incoming_counts) = Default::default();
-        Self { waiting, serial, jobs, destinations, sends, incoming_bytes, incoming_counts, rescues }
+        let (arrived, incoming_bytes, incoming_counts, uncounted) = Default::default();
+        Self {
+            waiting,
+            serial,
+            jobs,
+            destinations,
+            sends,
+            arrived,
+            incoming_bytes,
+            incoming_counts,
+            rescues,
+            uncounted,
+        }
     }
 }
 
@@ -242,6 +261,7 @@ impl<Work> RepairQueue<Work> {
             destinations.retain(|_, it| it.ended_at.is_none_or(|at| seen_at < at + OUTCOMES_KEPT_FOR));
         }
         self.sends.retain(|_, sends| !sends.is_empty());
+        self.arrived.retain(|_, arrived| !arrived.is_empty());
         self.incoming_bytes.retain(|_, bytes| *bytes > 0);
         self.incoming_counts.retain(|_, counts| *counts != [0; 2]);
         self.add(repairs, now);
@@ -315,8 +335,10 @@ impl<Work> RepairQueue<Work> {
     fn next_of(&self, source: &Option<HostId>) -> Option<Turn> {
         let sends = self.sends.get(source);
         let (count, first) = (sends.map_or(0, BTreeSet::len), sends.and_then(BTreeSet::first));
+        let open_count = count + self.arrived.get(source).map_or(0, BTreeSet::len);
         let has_slot = |turn: &Turn| {
-            count < SENDS_PER_HOST / if turn.is_pressing() { 1 } else { 2 }
+            open_count < OPEN_SENDS_PER_HOST
+                && count < SENDS_PER_HOST / if turn.is_pressing() { 1 } else { 2 }
                 && (turn.is_vital() || !first.is_some_and(Turn::is_vital))
         };
         let may_begin = |(turn, repair): &(&Turn, &Repair<Work>)| {
@@ -328,7 +350,11 @@ impl<Work> RepairQueue<Work> {
             };
             // A further copy may be read from any holder.
             let mut senders = source.iter().chain(repair.leavers.iter().filter(|_| !turn.is_last_copy()));
-            repair.targets.iter().all(has_room) && !senders.any(|host| self.rescues.hold_up(host, &turn.rank))
+            let is_taken = |host| {
+                self.rescues.hold_up(host, &turn.rank)
+                    || repair.origin != Origin::Notice && self.uncounted.contains(host)
+            };
+            repair.targets.iter().all(|host| has_room(host) && !is_taken(host)) && !senders.any(is_taken)
         };
         let mut next =
             self.waiting.get(source)?.iter().take(LOOKAHEAD).take_while(|(turn, _)| has_slot(turn));
@@ -355,17 +381,32 @@ impl<Work> RepairQueue<Work> {
                 arrived_bytes: repair.arrived_bytes.clone(),
                 began_at: now,
                 progress: (0, now),
+                helpers: Vec::new(),
             };
             self.rescues.begin(turn, rescue);
         }
         Some(Running { repair, turn })
     }
 
+    /// Takes in that all bytes of a last copy have reached its target.
+    pub fn note_arrival(&mut self, Running { repair, turn }: &Running<Work>) {
+        if self.sends.entry(repair.source.clone()).or_default().remove(turn) {
+            self.arrived.entry(repair.source.clone()).or_default().insert(*turn);
+        }
+    }
+
+    /// Says whether `source` still counted on that copy.
+    fn close_send(&mut self, source: &Option<HostId>, turn: &Turn) -> bool {
+        [&mut self.sends, &mut self.arrived]
+            .into_iter()
+            .any(|open| open.get_mut(source).is_some_and(|it| it.remove(turn)))
+    }
+
     /// Takes in that a repair has given its file these `new_holders`, and whether they are too few.
     pub fn end(&mut self, running: &Running<Work>, new_holders: &[HostId], has_failed: bool, now: Instant) {
         let Running { repair, turn } = running;
         // One that has lagged has given its slot and its file to another.
-        if self.sends.entry(repair.source.clone()).or_default().remove(turn) {
+        if self.close_send(&repair.source, turn) {
             self.note_destination(repair, new_holders, true, Some(now));
         }
         for target in &repair.targets {
@@ -402,11 +443,29 @@ impl<Work> RepairQueue<Work> {
         let waiting_bytes = || waiting.filter(|it| it.is_paced).map(|it| it.files[0].bytes).sum();
         let lagging = self.rescues.take_lagging(sender, waiting_bytes, ends_at, targets, now);
         for (turn, sender, files) in &lagging {
-            self.sends.entry(Some(sender.clone())).or_default().remove(turn);
+            self.close_send(&Some(sender.clone()), turn);
             let destinations = self.destinations.entry(Origin::Notice).or_default();
             files.iter().for_each(|file| drop(destinations.remove(file)));
         }
         !lagging.is_empty()
+    }
+
+    /// Keeps the links of these leavers free, in place of the last ones'. Says whether that is news.
+    pub fn keep_links_free(&mut self, uncounted: BTreeSet<HostId>) -> bool {
+        std::mem::replace(&mut self.uncounted, uncounted) != self.uncounted
+    }
+
+    /// If `helper` is idle, a last copy of which it is to send a part, and its target. [`Self::end_help`] must follow.
+    pub fn begin_help(&mut self, helper: &HostId, now: Instant) -> Option<(FileId, HostId)> {
+        self.sends
+            .get(&Some(helper.clone()))
+            .is_none_or(BTreeSet::is_empty)
+            .then(|| self.rescues.begin_help(helper, now))?
+    }
+
+    /// Takes in that it has no further part of that copy to send.
+    pub fn end_help(&mut self, helper: &HostId) {
+        self.rescues.end_help(helper);
     }
 
     /// The last copies that have begun.
@@ -417,7 +476,7 @@ impl<Work> RepairQueue<Work> {
     /// Forgets all that leavers have asked for, since none is left.
     pub fn end_hand_over(&mut self, now: Instant) {
         self.withdraw(Origin::Notice, now);
-        self.rescues = Rescues::default();
+        (self.rescues, self.uncounted) = Default::default();
     }
 
     /// Forgets every failure, since the pool has other hosts now.
@@ -434,18 +493,21 @@ impl<Work> RepairQueue<Work> {
             .find_map(|origin| Some(&self.destination_for(origin, file, seen_at)?.hosts[..]))
     }
 
-    /// Whether a leaver is sending `file`, or has tried since an inventory was begun at `seen_at`.
+    /// Whether a leaver is sending `file`, or has sent it since an inventory was begun at `seen_at`.
     pub fn has_begun(&self, file: &FileId, seen_at: Instant) -> bool {
         self.destination_for(Origin::Notice, file, seen_at).is_some_and(|it| it.has_begun)
     }
 
     fn destination_for(&self, origin: Origin, file: &FileId, seen_at: Instant) -> Option<&Destination> {
-        self.destinations.get(&origin)?.get(file).filter(|it| it.ended_at.is_none_or(|at| seen_at <= at))
+        // A leaver tries again at once, or less urgent files would take its link.
+        let counts =
+            |it: &Destination, at| seen_at <= at && (origin != Origin::Notice || !it.hosts.is_empty());
+        self.destinations.get(&origin)?.get(file).filter(|it| it.ended_at.is_none_or(|at| counts(it, at)))
     }
 
-    /// Whether `source` sends nothing.
+    /// Whether all that `source` has sent has been stored.
     pub fn is_idle(&self, source: &Option<HostId>) -> bool {
-        self.sends.get(source).is_none_or(BTreeSet::is_empty)
+        [&self.sends, &self.arrived].iter().all(|open| open.get(source).is_none_or(BTreeSet::is_empty))
     }
 
     /// Whether `job` has any repair that is waiting or running.

@@ -48,6 +48,31 @@ fn the_limits_are_those_of_each_sender_and_each_receiver() {
 }
 
 #[test]
+fn nothing_takes_the_link_of_a_leaver_before_its_last_copies_have_gone() {
+    let (mut queue, now) = (RepairQueue::default(), Instant::now());
+    queue.keep_links_free(["a".parse().unwrap()].into());
+    queue.add(shards("from", 0..1, ["a", "c"], Urgency::NewestStep), now);
+    queue.add(shards("to", 0..1, ["d", "a"], Urgency::NewestStep), now);
+    assert!(begin_all(&mut queue).is_empty());
+    queue.add(last_copies(0..1, ["a", "c"], Urgency::NewestStep), now);
+    queue.keep_links_free(BTreeSet::new());
+    let [last_copy] = &begin_all(&mut queue)[..] else { panic!("only the last copy may begin") };
+    queue.end(last_copy, &["c".parse().unwrap()], false, now);
+    assert_eq!(begin_all(&mut queue).len(), 2);
+}
+
+#[test]
+fn a_last_copy_that_fails_during_an_inventory_keeps_its_place() {
+    let mut queue = RepairQueue::default();
+    queue.add(last_copies(0..1, ["a", "c"], Urgency::NewestStep), Instant::now());
+    let (failing, mut seen) = (begin_all(&mut queue), last_copies(0..1, ["a", "d"], Urgency::NewestStep));
+    seen.extend(last_copies(1..2, ["a", "d"], Urgency::EarlierStep));
+    queue.end(&failing[0], &[], true, Instant::now());
+    queue.add(seen, Instant::now());
+    assert!(begin_all(&mut queue).iter().map(|it| it.repair.files[0].step).eq([0]));
+}
+
+#[test]
 fn a_new_loss_waits_for_nothing_less_urgent() {
     let (mut queue, now, route) = (RepairQueue::default(), Instant::now(), ["a", "b"]);
     queue.add(shards("paused", 0..20, route, Urgency::WholeForm), now);

@@ -32,6 +32,7 @@ const KBIT_PER_S_MAX: u64 = 1000;
 const KBIT_PER_S_MIN: u64 = 100;
 /// A connection and the messages about a file take about so much of a link.
 const FILE_OVERHEAD_BYTES: u64 = 500;
+const LONG_HISTORY_STEPS: u64 = 32;
 
 /// What overlaps with the notices.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,6 +45,10 @@ enum Overlap {
     /// No host reaches any server.
     ServersCutOff,
     LeaderRestart,
+    /// Every server is killed, and none comes back.
+    NoLeader,
+    /// The leavers' disks take longer for a sync than a listing may.
+    SlowSyncs,
     /// A staying host gets a notice a little later, and goes for good.
     FurtherNotice,
     /// A staying copy has damage that nobody has found.
@@ -62,6 +67,15 @@ const OVERLAPS: [Overlap; 8] = [
     Overlap::Damage,
     Overlap::Firewall,
 ];
+const FURTHER_OVERLAPS: [Overlap; 2] = [Overlap::NoLeader, Overlap::SlowSyncs];
+/// The seeds before this one draw none of those, and so keep their scenes.
+const FURTHER_OVERLAPS_FROM_SEED: u64 = 100_000;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Scene {
+    Random,
+    LongHistory,
+}
 
 #[derive(Clone, Debug)]
 enum Event {
@@ -76,6 +90,7 @@ enum Event {
 struct Notices<'a, 'b> {
     cluster: &'a mut Scripted<'b>,
     rng: Rng,
+    scene: Scene,
     jobs: Vec<&'static str>,
     is_running: bool,
     leavers: Vec<Node>,
@@ -114,6 +129,15 @@ impl Scenario {
 impl Simulator {
     /// Runs one seed of overlapping notices. The scenario's own faults are ignored.
     pub fn run_notices(&self, seed: u64, scenario: &Scenario, log: &Targets) -> Outcome {
+        self.run_scene(seed, scenario, Scene::Random, log)
+    }
+
+    /// The same, but the links can carry only the state of a paused job with a long drop log.
+    pub fn run_notices_after_a_long_history(&self, seed: u64, scenario: &Scenario, log: &Targets) -> Outcome {
+        self.run_scene(seed, scenario, Scene::LongHistory, log)
+    }
+
+    fn run_scene(&self, seed: u64, scenario: &Scenario, scene: Scene, log: &Targets) -> Outcome {
         let mut rng = Rng::new(seed, "notices");
         let shapes: [&[&str]; 3] = [
             &["model.expert_width=128"],
@@ -121,17 +145,24 @@ impl Simulator {
             // Its drop log soon outgrows its state.
             &["model.top_k=6", "balance.capacity_factor=0.1", "tokens_per_step=1024", "save.keep_every=0"],
         ];
-        let settings = [rng.pick(&shapes), &["eval.every=0"]].concat();
+        let settings = match scene {
+            Scene::Random => [rng.pick(&shapes), &["eval.every=0"]].concat(),
+            Scene::LongHistory => [shapes[0], shapes[2], &["eval.every=0"]].concat(),
+        };
         let (mut cluster, world, _listening) = self.start_script(seed, scenario, &settings, log);
         let mut notices = Notices {
             cluster: &mut cluster,
             rng,
+            scene,
             jobs: vec!["job"],
             is_running: true,
             leavers: Vec::new(),
             others: Vec::new(),
             notice_ms: NOTICE_MS,
-            overlaps: Vec::new(),
+            overlaps: match seed < FURTHER_OVERLAPS_FROM_SEED {
+                true => OVERLAPS.to_vec(),
+                false => [&OVERLAPS[..], &FURTHER_OVERLAPS].concat(),
+            },
             events: vec![(LEAD_MS, Event::Notices)],
             deadlines_s: BTreeMap::new(),
             gone: BTreeSet::new(),
@@ -150,9 +181,14 @@ impl Notices<'_, '_> {
     fn run(&mut self) -> Result<(), Violation> {
         self.train();
         self.choose_leavers();
-        self.overlaps = self.rng.shuffled(OVERLAPS);
+        self.overlaps = self.rng.shuffled(std::mem::take(&mut self.overlaps));
         self.overlaps.truncate(self.rng.pick(&[0, 1, 1, 1, 2, 2, 3]));
-        if self.overlaps.iter().all(|&it| it == Overlap::Damage) && !self.is_running && self.rng.one_in(3) {
+        if self.scene == Scene::LongHistory {
+            self.overlaps.clear();
+        } else if self.overlaps.iter().all(|&it| it == Overlap::Damage)
+            && !self.is_running
+            && self.rng.one_in(3)
+        {
             self.notice_ms = 2000;
         }
         // A restart takes time, so it must be over before anything is damaged.
@@ -196,9 +232,10 @@ impl Notices<'_, '_> {
         // A pool that expects it begins nothing without it.
         self.cluster.wait_until("the job is listed", |it| it.job("job").is_some());
         self.cluster.disrupt(newcomer.as_slice(), Disruption::Kill);
-        let steps = self.rng.within(3..=24);
+        let steps =
+            if self.scene == Scene::LongHistory { LONG_HISTORY_STEPS } else { self.rng.within(3..=24) };
         self.cluster.wait_until("it saves", |it| it.committed_step() >= Some(steps));
-        self.is_running = self.rng.one_in(2);
+        self.is_running = self.scene == Scene::Random && self.rng.one_in(2);
         if !self.is_running {
             self.pause("job");
             if self.rng.one_in(2) {
@@ -230,6 +267,7 @@ impl Notices<'_, '_> {
         let holders = disks.holders(&self.rng.pick(&files));
         let mut leavers = self.rng.shuffled(holders);
         match self.rng.index(4) {
+            _ if self.scene == Scene::LongHistory => {}
             0 => leavers.truncate(1),
             1 => leavers = hosts.clone().collect(),
             _ => {}
@@ -283,7 +321,10 @@ impl Notices<'_, '_> {
                 layout.servers().for_each(|server| self.cluster.bar_calls(server, host));
                 self.cluster.reset_links(host, &Vec::from_iter(layout.servers()));
             }
-            Overlap::Damage => {}
+            Overlap::NoLeader => {
+                self.events.push((from_ms, Event::Disrupt(layout.servers().collect(), Disruption::Kill)));
+            }
+            Overlap::SlowSyncs | Overlap::Damage => {}
         }
     }
 
@@ -293,7 +334,13 @@ impl Notices<'_, '_> {
                 if self.overlaps.contains(&Overlap::Damage) {
                     self.damage_a_copy();
                 }
-                if self.notice_ms == NOTICE_MS && !self.rng.one_in(4) {
+                for &host in self.leavers.iter().filter(|_| self.overlaps.contains(&Overlap::SlowSyncs)) {
+                    self.cluster.set_ailing(host, Ailment::SlowDisk { sync_ms: 10_000 }, true);
+                }
+                if self.scene == Scene::LongHistory {
+                    self.owed = Extent::State;
+                    self.narrow_links(last_ms);
+                } else if self.notice_ms == NOTICE_MS && !self.rng.one_in(4) {
                     self.owed = self.rng.pick(&[Extent::State, Extent::Everything]);
                     self.narrow_links(last_ms);
                 }
@@ -387,12 +434,8 @@ impl Notices<'_, '_> {
     fn take_disk(&mut self, host: Node, ends_s: f64) -> Result<(), Violation> {
         self.deadlines_s.remove(&host);
         // A further host may have been told to leave in the moment of its notice.
-        // A leader that was cut off may not have heard a fellow's notice yet. That one's files are checked at its own exit.
-        let may_be_unheard = |other: Node| {
-            self.overlaps.contains(&Overlap::ServersCutOff) && self.deadlines_s.contains_key(&other)
-        };
         let is_fellow = |other: Node| self.leavers.contains(&other) && self.leavers.contains(&host);
-        let gone = |other: Node| other == host || is_fellow(other) && !may_be_unheard(other);
+        let gone = |other: Node| other == host || is_fellow(other);
         if self.cluster.now_s() + 1e-6 < ends_s {
             let (files, when) = (self.cluster.files(host), format!("when h{host} exited early"));
             self.check(Extent::Everything, |it| files.contains_key(&it.to_string()), |it| !gone(it), &when)?;

@@ -3,10 +3,10 @@
 //! Invariant: it only adds copies. So it may work from an inventory of any age, and pins no step. A copy of a file that has been
 //! superseded meanwhile fails, or is garbage to the next pass.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::DerefMut;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::{Notify, RwLock};
 use tokio::time::{Instant, sleep};
-use trimtab_checkpoint::files::{File, FileId};
+use trimtab_checkpoint::files::{File, FileId, noting_arrival};
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_protocol::GenerationId;
 
@@ -111,6 +111,12 @@ impl Copier {
         self.has_work.notify_one();
     }
 
+    pub(super) fn keep_links_free(&self, uncounted: BTreeSet<HostId>) {
+        if self.queue.lock().keep_links_free(uncounted) {
+            self.has_work.notify_one();
+        }
+    }
+
     pub(super) fn end_hand_over(&self) {
         self.queue.lock().end_hand_over(Instant::now());
         self.has_work.notify_one();
@@ -158,6 +164,11 @@ async fn carry_out(term: &Arc<Term>, running: Running<Work>) {
             Action::Store(whole_form) => whole_form.store(term, inventory).await,
         }
     };
+    let has_arrived = || arrived_bytes.is_some_and(|it| it.load(Relaxed) >= file.bytes);
+    let outcome = noting_arrival(outcome, has_arrived, || {
+        term.copier.queue().note_arrival(&running);
+        term.copier.has_work.notify_one();
+    });
     let Outcome { mut holders, has_failed } = tokio::select! {
         biased;
         () = is_withdrawn => Outcome { holders: Vec::new(), has_failed: true },
@@ -196,6 +207,8 @@ async fn copy(
 ) -> Outcome {
     let mut twin = twin.map(|twin| (twin, inventory.lasting_holders(twin)));
     let (mut first_holders, mut has_failed) = (None, false);
+    let may_stay_damaged =
+        |host: usize| matches!(purpose, Purpose::Notice { .. }) && inventory.hosts[host].draining;
     for Name { file, copies, content, only_in_generation } in names {
         if only_in_generation.is_some_and(|it| it != term.state().jobs[&file.job].record.generation) {
             continue;
@@ -217,22 +230,28 @@ async fn copy(
         // Their notices may yet come, so hosts that all go send one copy of everything before any second.
         let copies = if is_last_copy { &1 } else { copies };
         let content = match content {
-            // A disk that cannot sync lists every file as damaged, and yet its copy may have the right hash.
-            None if inventory.holders(file).intact.is_empty() => inventory.fetch(file).await.ok(),
+            // Its only holder is in no inventory, so no target can be told to ask that.
+            None if !inventory.holders(file).have_its_content() => inventory.fetch(file).await.ok(),
             known => known.clone(),
         };
+        // It travels in pieces then, which their hand-over would join.
+        let unwatched_bytes = is_last_copy.then(AtomicU64::default);
         let preferences = Preferences {
             is_only_source: matches!(purpose, Purpose::Notice { is_only_source: true }),
             first: 0,
             twin: twin.as_ref().map(|(twin, holders)| (*twin, &holders[..])),
             source: route.source,
             targets: &route.targets,
-            arrived_bytes,
+            arrived_bytes: arrived_bytes.or(unwatched_bytes.as_ref()),
         };
         let holders = inventory.replicate_with(file, content.as_ref(), *copies, preferences).await;
         has_failed |= inventory.are_too_few(&holders, *copies)
             || inventory.are_too_close(&holders, *copies)
-            || inventory.holders(file).damaged.iter().any(|host| !holders.contains(host));
+            || inventory
+                .holders(file)
+                .damaged
+                .iter()
+                .any(|host| !holders.contains(host) && !may_stay_damaged(*host));
         first_holders.get_or_insert_with(|| holders.clone());
         if let Purpose::Request(reply) = purpose {
             let _ = reply.send((file.clone(), holders.clone()));

@@ -3,10 +3,11 @@
 //! Invariants:
 //! - A host is let go only if an inventory, which was begun after its last duty had ended, shows no last copy on it. Until then
 //!   the hand-over is repeated, for as long as the host stays, which may be beyond its notice.
-//! - Those inventories fence, so no removal that was decided earlier takes a copy that they count.
+//! - Those inventories fence, so no removal that was decided earlier takes a copy that they count. They count none on a host whose
+//!   listing shows a notice, even if the leader has not heard that yet.
 //! - Nor before a staying host has confirmed a copy of each of its files. If that is late in rereading it, the leaver sends its own.
-//! - A host that is away counts as a receiver, so a leaver that needs it stays until its notice ends. Only a pool whose hosts are
-//!   all leaving, each with saved state, has nobody to wait for.
+//! - A host that is away counts as a receiver, so a leaver that needs it stays until its notice ends. If all hosts are leaving, the
+//!   first that could take files after a restart goes, and the others wait for it.
 //! - Each host sends its own files, and inventories are taken meanwhile, so none waits for another's copies.
 //! - All of it follows from what the hosts report, so a new leader goes on even with the copies that are half sent.
 
@@ -30,7 +31,7 @@ use crate::inventory::{FailedRoutes, HostInventory, Inventory, TIMEOUT};
 use crate::state::receivers::Receivers;
 use crate::state::{Event, Leaver};
 use crate::tasks::jobs::loadable::read_manifest;
-use crate::tasks::repair::last_copies::{Held, at_risk, awaiting_a_return, awaiting_salvage};
+use crate::tasks::repair::last_copies::{Held, at_risk, awaiting_a_return, awaiting_salvage, in_doubt};
 use crate::tasks::repair::plan::{Arrivals, hand_overs, reports_arrivals};
 use crate::tasks::repair::stragglers;
 use crate::tasks::term::Term;
@@ -47,12 +48,17 @@ const PAUSE_BETWEEN_INVENTORIES: Duration = Duration::from_secs(1);
 /// A disk that hangs may cost one part in so many of the time that is left.
 const LISTING_DIVISOR: u32 = 3;
 const LISTING_AWAITED_MIN: Duration = Duration::from_secs(1);
+const HELP_PROTOCOL: u32 = 18;
 
 #[derive(Default)]
 struct HandOver {
     /// The hosts as they were when the latest inventory was begun.
     leavers: Vec<Leaver>,
-    /// The manifests of the steps whose commits were waiting then.
+    /// The sessions of the stable hosts that could take files then.
+    stable_receivers: BTreeSet<(HostId, u64)>,
+    /// The leavers that the last finished inventory was taken for.
+    counted: BTreeSet<HostId>,
+    /// The manifests of the steps whose commits were waiting when the latest was begun.
     unsaved_steps: Vec<FileId>,
     inventory: Option<Arc<Inventory>>,
     /// What it shows that the leavers must send.
@@ -99,37 +105,44 @@ struct Survey {
 pub(crate) async fn run(term: &Arc<Term>) {
     let (mut work, mut rereads) = (HandOver::default(), FuturesUnordered::new());
     let (mut surveying, mut is_due_at) = (Box::pin(Fuse::terminated()), Instant::now());
-    let mut is_patient_since = None;
+    let (mut helps, mut began_at, mut is_patient) = (FuturesUnordered::new(), Instant::now(), false);
     loop {
-        let is_held_up =
-            is_patient_since.is_some_and(|at: Instant| at.elapsed() >= PAUSE_BETWEEN_INVENTORIES);
-        if surveying.is_terminated() || is_held_up && work.has_new(&term.state().leavers()) {
+        let is_held_up = !surveying.is_terminated() && began_at.elapsed() >= PAUSE_BETWEEN_INVENTORIES;
+        if surveying.is_terminated()
+            || is_held_up
+                && (is_patient && work.has_new(&term.state().leavers()) || work.has_new_receiver(term))
+        {
             let leavers = term.state().leavers();
             if leavers.is_empty() {
                 term.copier.end_hand_over();
                 return drop(term.handle(Event::HandOverEnded));
             }
             let unsaved_steps = term.state().steps_to_hand_over();
+            let has_new_receiver = work.has_new_receiver(term);
             let is_due = Instant::now() >= is_due_at
+                || has_new_receiver
                 || leavers.iter().any(|it| !work.leavers.contains(it))
                 || unsaved_steps.iter().any(|it| !work.unsaved_steps.contains(it));
             if is_due && !(work.due.is_empty() && term.state().are_hosts_calling_back()) {
                 // If every inventory were hurried, a leaver with a slow disk would be in none.
                 let is_hurried =
-                    work.has_new(&leavers) && (work.inventory.is_none() || is_patient_since.is_some());
+                    has_new_receiver || work.has_new(&leavers) && (work.inventory.is_none() || is_patient);
                 (work.leavers, work.unsaved_steps) = (leavers, unsaved_steps);
+                work.stable_receivers = stable_receivers(term);
                 surveying.set(work.survey(term, is_hurried).fuse());
-                is_patient_since = (!is_hurried).then(Instant::now);
+                (began_at, is_patient) = (Instant::now(), !is_hurried);
                 is_due_at = Instant::now() + 2 * TIMEOUT;
             }
         }
+        work.keep_links_free(term);
+        helps.extend(work.begin_helps(term));
         work.repeat_lagging_copies(term);
         rereads.extend(work.begin_rereads());
         work.judge_paces(term);
         tokio::select! {
             biased;
             survey = &mut surveying => {
-                let is_partial = is_patient_since.is_none() && !survey.inventory.unanswered.is_empty();
+                let is_partial = !is_patient && !survey.inventory.unanswered.is_empty();
                 work.take_in(term, survey);
                 let pause = if is_partial { Duration::ZERO } else { PAUSE_BETWEEN_INVENTORIES };
                 is_due_at = is_due_at.min(Instant::now() + pause);
@@ -140,6 +153,7 @@ pub(crate) async fn run(term: &Arc<Term>) {
                     is_due_at = Instant::now();
                 }
             }
+            Some(helper) = helps.next() => term.copier.queue().end_help(&helper),
             () = sleep(LEAVERS_POLL) => {}
         }
     }
@@ -149,6 +163,39 @@ impl HandOver {
     fn has_new(&self, leavers: &[Leaver]) -> bool {
         let known = BTreeSet::from_iter(self.leavers.iter().map(|it| &it.id));
         leavers.iter().any(|it| !known.contains(&it.id))
+    }
+
+    /// An inventory that lacks such a host is not worth waiting for.
+    fn has_new_receiver(&self, term: &Term) -> bool {
+        !stable_receivers(term).is_subset(&self.stable_receivers)
+    }
+
+    fn keep_links_free(&self, term: &Term) {
+        let state = term.state();
+        let uncounted =
+            state.hosts.keys().filter(|id| state.notice(id).is_some() && !self.counted.contains(*id));
+        let uncounted = uncounted.cloned().collect();
+        drop(state);
+        term.copier.keep_links_free(uncounted);
+    }
+
+    /// Has each idle leaver send a part of a partner's copy. Each gives that leaver.
+    fn begin_helps<'a>(&self, term: &'a Term) -> Vec<impl Future<Output = HostId> + use<'a>> {
+        let Some(inventory) = &self.inventory else { return Vec::new() };
+        let help = |leaver: &Leaver| {
+            let helper = inventory.host(&leaver.id)?.peer.clone();
+            let (file, target) = term.copier.queue().begin_help(&helper.id, Instant::now())?;
+            let takes_help = term.state().session(&target).is_some_and(|it| it.protocol >= HELP_PROTOCOL);
+            let target = inventory.host(&target).filter(|_| takes_help).cloned();
+            Some(async move {
+                if let Some(HostInventory { peer, gone, .. }) = target {
+                    tracing::debug!(target: "copies", %file, helper = %helper.id, "is helped");
+                    gone.run_until_cancelled(term.files.help(&peer, &file, &helper)).await;
+                }
+                helper.id
+            })
+        };
+        self.leavers.iter().filter_map(help).collect()
     }
 
     /// The hosts without which the next inventory would be of little use.
@@ -182,7 +229,7 @@ impl HandOver {
         let mut hosts = term.present_hosts();
         hosts.patience =
             time_left.map_or(TIMEOUT, |it| (it / LISTING_DIVISOR).clamp(LISTING_AWAITED_MIN, TIMEOUT));
-        hosts.failed_routes = self.failed_routes.clone();
+        (hosts.failed_routes, hosts.hurries_leavers) = (self.failed_routes.clone(), true);
         let (handed_over, mut known) = (self.handed_over.clone(), self.newest.clone());
         let leavers = BTreeSet::from_iter(self.leavers.iter().map(|it| it.id.clone()));
         // Once copies are under way nothing waits for a manifest, and each read that is given up wastes their link.
@@ -195,23 +242,26 @@ impl HandOver {
             let (inventory, arrivals) =
                 join(stragglers::list(hosts, &leavers, awaited.clone(), time_left), arrivals).await;
             let receivers = term.state().receivers();
-            let inventory = inventory
-                .counting_only(|host| receivers.present.contains(&host.peer.id) && !host.gone.is_cancelled());
+            let inventory = inventory.counting_only(|host| {
+                receivers.present.contains(&host.peer.id) && !host.has_notice && !host.gone.is_cancelled()
+            });
             let held = awaiting_a_return(&term.state(), &inventory, &receivers);
             let mut confirmed = BTreeSet::new();
-            let is_confirmed = |host: usize, file: &FileId| {
+            let mut is_confirmed = |host: usize, file: &FileId| {
                 let HostInventory { peer, session, .. } = &inventory.hosts[host];
                 let is_new = |earlier: &Arc<Inventory>| {
                     earlier.host(&peer.id).is_some_and(|it| it.session == *session)
                         && !earlier.sources(file).contains(peer)
                 };
                 let copy = (peer.id.clone(), file.clone());
-                (confirmed_earlier.contains(&copy) || earlier.as_ref().is_some_and(is_new))
-                    && confirmed.insert(copy)
+                let is_confirmed = confirmed_earlier.contains(&copy) || earlier.as_ref().is_some_and(is_new);
+                confirmed.extend(is_confirmed.then_some(copy));
+                is_confirmed
             };
             let was_handed_over = |file: &FileId| handed_over.contains(file);
             let mut files =
-                at_risk(&term.state(), &inventory, &receivers.present, was_handed_over, is_confirmed);
+                at_risk(&term.state(), &inventory, &receivers.present, was_handed_over, &mut is_confirmed);
+            files.extend(in_doubt(&term.state(), &inventory, is_confirmed));
             let manifests = BTreeSet::from_iter({
                 let (state, jobs) = (term.state(), BTreeSet::from_iter(files.iter().map(|it| &it.file.job)));
                 let saved = jobs.into_iter().filter_map(|job| state.jobs.get(job)?.record.saved.as_ref());
@@ -303,8 +353,9 @@ impl HandOver {
                 unconfirmed.extend(best.map(|(copy, _)| copy).zip(earliest.copied()));
             }
         }
+        let is_any_held = !held.hosts.is_empty();
         releases.hold_until_their_deadlines(held.hosts);
-        for host in awaiting_salvage(&term.state(), &inventory) {
+        for host in awaiting_salvage(&term.state(), &inventory, has_receivers) {
             releases.hold_until_their_deadlines([host]);
             term.repair.notify_one();
         }
@@ -314,7 +365,7 @@ impl HandOver {
             releases.note(unlisted, Risk::Lost);
         } else if receivers.awaited().is_some() {
             releases.hold_until_their_deadlines(unlisted);
-        } else if !self.leavers.iter().all(|it| it.is_free) {
+        } else if !is_any_held && !self.leavers.iter().all(|it| it.is_free) {
             // The pool stops as a whole. If some hosts went first, the others would wait for their return.
             releases.hold_until_their_deadlines(ids);
         }
@@ -327,6 +378,7 @@ impl HandOver {
         self.handed_over
             .extend(files.iter().filter(|it| it.risk.is_of_a_last_copy()).map(|it| it.file.clone()));
         (self.inventory, self.due, self.newest) = (Some(inventory), files, newest);
+        self.counted = self.leavers.iter().map(|it| it.id.clone()).collect();
         self.queue_copies(term);
     }
 
@@ -395,6 +447,12 @@ impl HandOver {
             }
         }
     }
+}
+
+fn stable_receivers(term: &Term) -> BTreeSet<(HostId, u64)> {
+    let state = term.state();
+    let staying = state.hosts.iter().filter(|(_, host)| !host.is_spot() && !host.is_leaving());
+    staying.filter_map(|(id, host)| Some((id.clone(), host.session.as_ref()?.number))).collect()
 }
 
 /// The copies that are on their way to stable hosts.

@@ -4,7 +4,8 @@
 //! - A copy counts only on a host that stays, and so on none that is draining or has a notice.
 //! - A file of which a staying host has confirmed a copy is left to the repairer, so a host that only restarts moves no other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::sabotage::{Bug, planted};
@@ -17,6 +18,9 @@ use crate::inventory::Inventory;
 use crate::record::DesiredState;
 use crate::state::State;
 use crate::state::receivers::{Receivers, Tenure};
+
+/// One command that stops a whole pool reaches its hosts within this time.
+const NOTICES_TOGETHER_WITHIN: Duration = Duration::from_millis(100);
 
 /// Each file that hosts with a notice have and that may be saved, with those hosts.
 fn on_leavers<'a>(
@@ -39,7 +43,7 @@ pub(super) struct Held {
     pub jobs: BTreeSet<JobId>,
 }
 
-/// Those with a file that only a host which is away could make safe, or a stable leaver without any state after its restart.
+/// Those with a file that only a host which is away could make safe, or the [`spare`] after its restart.
 pub(super) fn awaiting_a_return(state: &State, inventory: &Inventory, receivers: &Receivers) -> Held {
     let tenure = |host: usize| state.hosts.get(&inventory.hosts[host].peer.id).map(|it| it.tenure());
     let holding = |is_unsafe: &dyn Fn(&FileId) -> bool| {
@@ -55,22 +59,85 @@ pub(super) fn awaiting_a_return(state: &State, inventory: &Inventory, receivers:
             holding(&|file| inventory.lasting_holders(file).into_iter().all(|it| tenure(it) < Some(awaited)))
         }
         None if receivers.present.is_empty() && !planted(Bug::CountsOnlyConnectedReceivers) => {
-            let held = holding(&|file| file.kind.is_state());
-            let mut stable = (0..inventory.hosts.len()).filter(|&host| tenure(host) == Some(Tenure::Stable));
-            let has_a_spare = stable.any(|host| !held.hosts.contains(&inventory.hosts[host].peer.id));
-            if has_a_spare { held } else { Held::default() }
+            let Some(spare) = spare(state, inventory) else { return Held::default() };
+            let mut held = holding(&|file| file.kind.is_state());
+            held.hosts.remove(spare);
+            held
         }
         None => Held::default(),
     }
 }
 
-/// The leavers with a part of some state of which every copy is damaged. The repairer may yet piece that together.
-pub(super) fn awaiting_salvage(state: &State, inventory: &Inventory) -> BTreeSet<HostId> {
-    let files = inventory.jobs.values().flatten().filter(|(_, holders)| !holders.have_its_content());
-    let damaged = files.filter(|(file, _)| file.kind.is_state() && may_be_saved(state, file));
-    let holders =
-        damaged.flat_map(|(_, holders)| &holders.damaged).map(|&host| &inventory.hosts[host].peer.id);
-    holders.filter(|id| state.notice(id).is_some()).cloned().collect()
+/// Of a pool whose hosts are all leaving, the stable one that goes first, since it may only be restarting. It lacks some state, and
+/// the others have all of its own. Either some job has no state on it, or its notice came before theirs.
+fn spare<'a>(state: &State, inventory: &'a Inventory) -> Option<&'a HostId> {
+    let (mut counts, mut sole_holders, mut files) = (vec![0; inventory.hosts.len()], BTreeSet::new(), 0);
+    let mut holders_of_jobs = BTreeMap::<&JobId, BTreeSet<usize>>::new();
+    for (file, leavers) in on_leavers(state, inventory).filter(|(file, _)| file.kind.is_state()) {
+        leavers.iter().for_each(|&host| counts[host] += 1);
+        sole_holders.extend(leavers.first().copied().filter(|_| leavers.len() == 1));
+        holders_of_jobs.entry(&file.job).or_default().extend(leavers);
+        files += 1;
+    }
+    let id_of = |host: usize| &inventory.hosts[host].peer.id;
+    let notice_at = |host: usize| state.notice(id_of(host)).map(|it| it.began_at);
+    let is_stable =
+        |host: usize| state.hosts.get(id_of(host)).is_some_and(|it| it.tenure() == Tenure::Stable);
+    let last_notice_at = (0..counts.len()).filter_map(notice_at).max();
+    let stands_apart = |host: usize| {
+        holders_of_jobs.values().any(|holders| !holders.contains(&host))
+            || notice_at(host).map(|at| at + NOTICES_TOGETHER_WITHIN) < last_notice_at
+    };
+    let fit = (0..counts.len())
+        .filter(|&it| is_stable(it) && counts[it] < files && !sole_holders.contains(&it) && stands_apart(it));
+    fit.min_by_key(|&host| (counts[host] > 0, notice_at(host))).map(id_of)
+}
+
+/// Each file that may be saved, and of which hosts with a notice have damaged copies, with those hosts.
+fn damaged_on_leavers<'a>(
+    state: &'a State,
+    inventory: &'a Inventory,
+) -> impl Iterator<Item = (&'a FileId, Vec<usize>)> {
+    inventory.jobs.values().flatten().filter_map(|(file, holders)| {
+        let has_notice = |host: &usize| state.notice(&inventory.hosts[*host].peer.id).is_some();
+        let leavers = Vec::from_iter(holders.damaged.iter().copied().filter(has_notice));
+        (!leavers.is_empty() && !holders.has_unsynced && may_be_saved(state, file)).then_some((file, leavers))
+    })
+}
+
+/// The leavers with a damaged part of some state that has no good copy yet. Its other chunks may be the last good ones, and the
+/// repairer may yet piece them together.
+pub(super) fn awaiting_salvage(
+    state: &State,
+    inventory: &Inventory,
+    has_receivers: bool,
+) -> BTreeSet<HostId> {
+    let may_need_it = |file: &FileId| match has_receivers {
+        true => inventory.lasting_holders(file).is_empty(),
+        false => !inventory.holders(file).have_its_content(),
+    };
+    let needed =
+        damaged_on_leavers(state, inventory).filter(|(file, _)| file.kind.is_state() && may_need_it(file));
+    needed.flat_map(|(_, leavers)| leavers).map(|host| inventory.hosts[host].peer.id.clone()).collect()
+}
+
+/// The files of which a leaver has a damaged copy, while the staying ones are unconfirmed. Those may be damaged elsewhere.
+pub(super) fn in_doubt(
+    state: &State,
+    inventory: &Inventory,
+    mut is_confirmed: impl FnMut(usize, &FileId) -> bool,
+) -> Vec<AtRisk> {
+    let judged = damaged_on_leavers(state, inventory).filter_map(|(file, leavers)| {
+        let staying = inventory.lasting_holders(file);
+        let leavers = leavers.into_iter().map(|host| inventory.hosts[host].peer.id.clone()).collect();
+        let at_risk = AtRisk::new(file.clone(), Risk::Unconfirmed, Urgency::NewestStep);
+        (!staying.is_empty() && !staying.iter().any(|&host| is_confirmed(host, file))).then_some(AtRisk {
+            leavers,
+            awaits_repair: true,
+            ..at_risk
+        })
+    });
+    judged.collect()
 }
 
 /// The files whose risk the `receivers` could lower. The `inventory` must count those hosts alone.

@@ -176,6 +176,12 @@ pub(super) fn hand_overs(
         let mut sources = indices(arrival.map_or(leavers, |(from, _)| &from[..1]));
         // The leader and its clients read from the first holder.
         sources.reverse();
+        if risk == Risk::LeftOnSpotHosts && arrival.is_none() && lagging.is_none() && !has_failed {
+            // The spot hosts that stay have no deadline, and an idle leaver helps them.
+            let staying =
+                inventory.lasting_holders(file).into_iter().filter(|&it| !inventory.hosts[it].in_backoff);
+            sources = Some(Vec::from_iter(staying)).filter(|it| !it.is_empty()).unwrap_or(sources);
+        }
         let route = match content.names.iter().any(|it| queue.has_begun(it.wanted.file, inventory.begun_at)) {
             true => Route::default(),
             false => router.route(Lack {
@@ -265,7 +271,7 @@ fn lacking_contents<'a>(inventory: &'a Inventory, wants: impl Iterator<Item = Wa
     for want in wants {
         let file = want.wanted.file;
         if inventory.needs_repair(file, want.copies)
-            && (want.content.is_some() || inventory.holders(file).have_its_content())
+            && (want.content.is_some() || inventory.is_readable(file))
             && inventory.lasting_holders(file).len() < open_hosts
         {
             // Names with other holders are repaired apart, since one of those may be unable to send.
