@@ -6,7 +6,7 @@
 //! Invariants:
 //! - Stripes count only if the steward has heard that all of them arrived, and only for as long as all heirs are there or have
 //!   handed in too.
-//! - A host that leaves passes on exactly the stripes for which it has given a receipt.
+//! - A host that leaves passes on exactly the stripes for which it has given a receipt. If that was lost, the stripe exists twice.
 
 use std::collections::BTreeSet;
 
@@ -31,11 +31,12 @@ const HEIRS_MAX: usize = 4;
 /// An heir with less of its rooms would slow the line for longer than the leaver's microbatches take to run again.
 const ROOMS_LEFT_MIN: f64 = 0.5;
 
-/// Says that a share is one of so many, of which none may count without the others.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+/// Says that a share is one of so many, of which none may count without the others. Two shares that agree in it are copies.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Stripe {
     /// The generation, the pass and the rank of the host that has left.
     pub origin: (u128, u64, usize),
+    pub place: usize,
     pub count: usize,
 }
 
@@ -134,12 +135,13 @@ pub(crate) async fn hand_in(
     let in_turn = late.iter().cycle().skip(count * context.rank % late.len()).take(late.len());
     let mut candidates = in_turn.chain(&staying[late.len()..]).copied();
     let generation = context.keeper.as_ref().expect("its pass is open").generation;
-    let stripe = Stripe { origin: (generation, peers.pass(), context.rank), count };
+    let origin = (generation, peers.pass(), context.rank);
     let inherited = inherited.take();
     let give = async |(place, heir): (usize, usize)| {
         // A host's load is what it has computed itself.
         let accounts =
             if place == 0 { Accounts { loads: Vec::new(), ..accounts.clone() } } else { lot.no_accounts() };
+        let stripe = Stripe { origin, place, count };
         let own = (stripe, accounts, PackedSum::to_message(sums.iter().flatten().skip(place).step_by(count)));
         let passed_on = inherited.iter().skip(place).step_by(count).filter_map(|it| {
             Some((it.stripe?, it.accounts.clone(), PackedSum::to_message(it.sums.iter().flatten())))

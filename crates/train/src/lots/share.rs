@@ -3,6 +3,7 @@
 //! Invariants:
 //! - A share counts whole or not at all. Its accounts have exactly what the units in its lists have counted.
 //! - Shares count together only if one generation has made or counted them all, and if no unit is in two of them.
+//! - A leaver's stripes count only all together, and each once. Its lists are in the first, so no later check would miss another.
 //! - A host's results are in the sums of all layers. So no share of a pass counts unless every host that took part has been checked.
 //! - All hosts see the same labels, and so count the same shares.
 
@@ -140,6 +141,14 @@ impl Lots {
             .collect()
     }
 
+    /// Has `other` keep copies of its stripes, as after a receipt that was lost. Says whether it has any.
+    pub(crate) fn copy_stripes_to(&self, other: &Self) -> bool {
+        let stripes =
+            Vec::from_iter(self.0.lock().shares.iter().filter(|it| it.share.stripe.is_some()).cloned());
+        other.0.lock().shares.extend(stripes.clone());
+        !stripes.is_empty()
+    }
+
     pub(crate) fn book_bytes(&self) -> u64 {
         self.0.lock().shares.iter().filter_map(|it| it.share.routes.as_ref()).map(Routes::bytes).sum()
     }
@@ -210,8 +219,10 @@ fn choose(mut offered: Vec<Counted>) -> Vec<Counted> {
         }
         let (best, _) = units.into_iter().max_by_key(|&(_, count)| count).expect("a share has a generation");
         of_pass.retain(|it| it.label.generations.contains(&best));
-        let stripes = Vec::from_iter(of_pass.iter().filter_map(|it| it.label.stripe));
-        let is_whole = |stripe: Stripe| stripes.iter().filter(|&&it| it == stripe).count() == stripe.count;
+        let mut stripes = BTreeSet::new();
+        of_pass.retain(|it| it.label.stripe.is_none_or(|stripe| stripes.insert(stripe)));
+        let is_whole =
+            |stripe: Stripe| (0..stripe.count).all(|place| stripes.contains(&Stripe { place, ..stripe }));
         of_pass.retain(|it| it.label.stripe.is_none_or(is_whole));
         chosen.append(&mut of_pass);
     }

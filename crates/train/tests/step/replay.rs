@@ -310,6 +310,21 @@ async fn a_host_with_a_notice_costs_only_what_it_holds_unless_one_of_its_heirs_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stripe_that_exists_twice_counts_once_and_stands_in_for_no_other() {
+    let fixture = fixture(&["model.layers=3", "parallelism.microbatches_in_flight=2", REROUTE]);
+    let (oracle, microbatches) = (oracle(&fixture).await, fixture.job.batch_layout().microbatches);
+    for (doubled, lost) in (0..4).flat_map(|it| [(it, None), (it, Some((it + 1) % 4))]) {
+        let mut pool = Pool::new(&fixture, 12, 0);
+        pool.lose(&[Loss { victim: 4, crossings: 4 * microbatches, fate: Fate::Leaves }], 0).await;
+        let heirs =
+            Vec::from_iter((0..12).filter(|&rank| pool.sent.lock().contains(&(rank, Address::Receipt))));
+        assert!(heirs.len() == 4 && pool.lots[heirs[doubled]].copy_stripes_to(&pool.lots[1]));
+        lost.into_iter().for_each(|it| pool.lots[heirs[it]] = no_lots());
+        assert_eq!(pool.finish().await, (oracle.clone(), lost.is_none()), "{doubled} and {lost:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_heir_that_leaves_passes_its_stripe_on() {
     let fixture = fixture(&["model.layers=3", "parallelism.microbatches_in_flight=2", REROUTE]);
     let (mut pool, microbatches) = (Pool::new(&fixture, 12, 0), fixture.job.batch_layout().microbatches);
