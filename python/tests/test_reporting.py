@@ -1,6 +1,9 @@
 """What a job's own model reports: metrics, extra terms of the loss, and the lines that it prints."""
 
 import json
+import os
+import signal
+import time
 import urllib.request
 from pathlib import Path
 
@@ -134,3 +137,42 @@ def test_a_line_of_an_unsaved_step_is_shown_only_with_a_failure_and_is_marked(ro
     lines = set(log.message[log.level == "model"])
     assert {"began step 3.", "(not saved) began step 5."} <= lines
     assert not lines & {f"began step {step}." for step in (5, 6, 7)}
+
+
+DAWDLING = """
+import time
+from trimtab.torch import current_step
+
+def loss(model, inputs, targets):
+    print(f"began step {current_step()}.", flush=True)
+    time.sleep(3 * (current_step() == 3))
+    return token_losses(model(inputs), targets)
+"""
+
+
+def test_what_a_step_printed_before_the_leader_ended_it_is_not_shown_with_an_earlier_one(root, pool):
+    (root / "dawdling").mkdir()
+    (root / "dawdling" / "model.py").write_text(COMMON + OWN + DAWDLING)
+    paths = {"data.path": root / "data", "model.code": root / "dawdling"}
+    job = pool.submit(KEYS | paths | {"steps": 5, "save.every": 100})
+
+    def await_status(is_met):
+        deadline = time.time() + 600
+        while not is_met(status := pool._run("status", job.id)[0]):
+            assert time.time() < deadline, status
+            time.sleep(0.1)
+        return status
+
+    before = await_status(lambda it: it["saved_step"] or (it.get("computing") or {}).get("step", 0) >= 3)
+    processes = json.loads(Path(pool.dir, "cluster.json").read_text())["processes"]
+    frozen = [it["pid"] for it in processes if it["id"] in before["hosts"][-1:]]
+    try:
+        for pid in frozen:
+            os.kill(pid, signal.SIGSTOP)
+        await_status(lambda it: it["saved_step"] or it["generation"] > before["generation"])
+    finally:
+        for pid in frozen:
+            os.kill(pid, signal.SIGCONT)
+    log = job.wait().logs()
+    lines = [it for it in log.message[log.level == "model"] if it.startswith("began step")]
+    assert lines == sorted(set(lines)) and len(lines) >= 5

@@ -84,6 +84,8 @@ pub(crate) struct Shared {
     threads: usize,
     weights: Arc<WeightsMemory>,
     workers: OnceLock<Result<Arc<Workers>, Ended>>,
+    /// Until then its output is that of building the model.
+    has_trained: AtomicBool,
     /// Whether the memory plan of the latest training pass has no room for what experts could keep.
     recomputes: AtomicBool,
 }
@@ -109,6 +111,7 @@ impl TorchEngine {
             threads,
             weights,
             workers: OnceLock::new(),
+            has_trained: AtomicBool::new(false),
             recomputes: false.into(),
         })))
     }
@@ -302,6 +305,12 @@ impl Engine for TorchEngine {
         })?;
         lease.read(&mut [d_rows_rd, gates_r]);
         Ok(())
+    }
+
+    fn begin_output(&self) {
+        if self.0.has_trained.swap(true, Relaxed) {
+            self.0.workers.get().into_iter().flatten().for_each(|it| it.discard_output());
+        }
     }
 
     fn take_output(&self) -> Vec<String> {

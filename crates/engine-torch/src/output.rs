@@ -21,6 +21,11 @@ pub struct Rationing {
 }
 
 impl Rationing {
+    /// Forgets all that it has not passed on.
+    pub fn discard(&mut self) {
+        *self = Self { spent_bytes: self.spent_bytes, ..Self::default() };
+    }
+
     /// The lines to pass on, given the `text` that came in the `elapsed` time since the last call.
     pub fn lines(&mut self, text: &str, elapsed: Duration) -> Vec<String> {
         self.spent_bytes = (self.spent_bytes - BYTES_PER_SECOND * elapsed.as_secs_f64()).max(0.0);

@@ -217,6 +217,12 @@ impl Workers {
         )
     }
 
+    /// Throws those lines away, with one that has not ended.
+    pub fn discard_output(&self) {
+        self.output.lock().0.discard();
+        self.parent.process.take_output();
+    }
+
     pub fn fail(&self, failure: Failure) -> EngineError {
         let error = self.failure.get_or_init(|| self.parent.explain(failure)).error.clone();
         self.parent.process.kill();

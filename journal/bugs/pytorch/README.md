@@ -88,3 +88,4 @@
 | [CN14, CN15](cn14-cn15-wrong-steps-in-silence.md) | Own models with a global stack, or with a gradient of their own, saved wrong steps in silence. |
 | [CN8, CN16](cn8-cn16-routers-under-peft.md) | A steered router that PEFT copied counted padding, and one that it wrapped crashed. |
 | [Varying](a-varying-model-was-said-to-mix.md) | A model that varies was said to mix sequences. |
+| [TB1](tb1-output-of-an-aborted-step.md) | What an unsaved step had printed was shown as a saved step's. |
