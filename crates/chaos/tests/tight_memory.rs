@@ -25,10 +25,11 @@ fn least_memory(cluster: &Scripted<'_>) -> u64 {
 }
 
 /// Returns the digests, and how often a pass has waited for memory.
-fn run(simulator: &Simulator, seed: u64, is_tight: bool) -> (Vec<String>, usize) {
+fn run(simulator: &Simulator, seed: u64, save_every: u64, is_tight: bool) -> (Vec<String>, usize) {
     let mut scenario = Scenario { hosts_wanted: HOSTS, spot_hosts: 6, ..Scenario::clean(LONG_LINE_VARIANT) };
     (scenario.layout.host_count, scenario.layout.copies) = (HOSTS, 2);
-    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max) = (50, 4);
+    (scenario.weather.phase_ms_max, scenario.weather.network_ms_max, scenario.save_every) =
+        (50, 4, save_every);
     let mut outcome = None;
     simulator.run_script(seed, &scenario, &LARGE_LAYERS, |cluster: &mut Scripted<'_>| {
         cluster.answers_while_computing = true;
@@ -78,11 +79,18 @@ fn disturb(cluster: &mut Scripted<'_>, seed: u64, step: u64) {
 fn a_job_without_room_for_its_shares_saves_the_same_steps_through_losses_and_notices() {
     let (simulator, seeds) =
         (Simulator::new().unwrap(), std::env::var("TRIMTAB_SEEDS").map_or(4, |it| it.parse().unwrap()));
-    let (clean, waits) = run(&simulator, 0, false);
+    let (clean, waits) = run(&simulator, 0, 1, false);
     assert_eq!(waits, 0);
     (0..seeds).into_par_iter().for_each(|seed: u64| {
-        let (digests, waits) = run(&simulator, 5 * seed, true);
+        let (digests, waits) = run(&simulator, 5 * seed, 1, true);
         assert_eq!(digests, clean, "seed {seed}");
         assert!(waits > 0, "in seed {seed} no memory was short");
     });
+}
+
+#[test]
+fn so_it_does_if_it_skips_steps_between_saves() {
+    let simulator = Simulator::new().unwrap();
+    let (clean, _) = run(&simulator, 0, 1, false);
+    [2, 3].into_par_iter().for_each(|every| assert_eq!(run(&simulator, every, every, true).0, clean));
 }

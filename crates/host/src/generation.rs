@@ -225,7 +225,6 @@ impl Generation {
                 }
                 let (step, commit_ack) = (output.step, saver.save(output, leader).await?);
                 drop(permit);
-                // Those of a step that is skipped would take their memory throughout the next.
                 lots.forget_shares_up_to(step);
                 if let Some(commit_ack) = commit_ack {
                     lots.forget_up_to(commit_ack.step);
@@ -361,6 +360,7 @@ async fn train(training: Training, compute: Compute) -> Result<(), Fault> {
     let starting =
         Trainer::start(engine.clone(), job.clone(), data, communicator, placement, compute, origin);
     let mut trainer = starting.await.map_err(fault)?;
+    engine.begin_output();
     trainer.set_checks(Checks { seed: mesh_id, confirm_step, ranks_on_probation, tamper });
     trainer.leave_state_in(resident);
     trainer.keep_lots(lots, open, mesh_id).await.map_err(fault)?;
