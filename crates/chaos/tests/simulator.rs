@@ -108,25 +108,12 @@ fn on_whole_layers(seed: u64) -> Scenario {
 fn pipelines_of_whole_layers_pass() {
     LazyLock::force(&SIMULATOR);
     let run = |seed: u64| {
-        let mut outcome = SIMULATOR.run_scenario(seed, &on_whole_layers(seed), &Targets::new());
-        outcome.violations.retain(|it| seed != SEED_OF_A_SHORT_STAY || it.detail != SHORT_STAY);
+        let outcome = SIMULATOR.run_scenario(seed, &on_whole_layers(seed), &Targets::new());
         assert_eq!(outcome.violations, [], "seed {seed}");
         outcome.saw_a_pipeline
     };
     // On some numbers of hosts, so few microbatches cannot be dealt evenly.
     assert!((0..16u64).into_par_iter().filter(|&seed| run(seed)).count() >= 8);
-}
-
-/// The next test shows this one violation of this seed, and the one above judges all else.
-const SEED_OF_A_SHORT_STAY: u64 = 2;
-const SHORT_STAY: &str = r#"Busiest { ratio: 1.3125, host: "h5", layer: None, from_step: 1 }"#;
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "HostsLevel")]
-fn a_host_that_is_lost_after_one_step_without_a_fault_was_level() {
-    let seed = SEED_OF_A_SHORT_STAY;
-    assert_eq!(SIMULATOR.run_scenario(seed, &on_whole_layers(seed), &Targets::new()).violations, []);
 }
 
 #[test]

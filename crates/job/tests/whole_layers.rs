@@ -102,3 +102,20 @@ fn hosts_of_an_earlier_protocol_get_none() {
         |protocol| Parallelism::choose(&job.clone().for_hosts_of(protocol), &hosts).has_whole_layers();
     assert_eq!([15, 16].map(has_them), [false, true]);
 }
+
+#[test]
+fn no_tenth_of_the_machines_that_are_neighbours_has_all_replicas_of_a_layer() {
+    let job = job("model.layers=28 tokens_per_step=1048576");
+    let on_its_own = |(rank, host): (u32, HostShape)| HostShape { rack: rank / 12, machine: rank, ..host };
+    let hosts = (0..).zip(HostShape::uniform(128, 1, 1)).map(on_its_own).collect();
+    let (placement, chunks) = (Placement::fresh(&job, hosts), Chunks::of(&job));
+    assert!(placement.parallelism.has_whole_layers());
+    let holders = holders_at(&placement, &chunks, &[1.0; 128]);
+    for layer in 0..28 {
+        let ranks = Vec::from_iter(holders.replicas(layer, |_| false).iter().map(|it| it.rank));
+        assert!(
+            ranks.iter().max().unwrap() - ranks.iter().min().unwrap() > 13,
+            "layer {layer} has {ranks:?}"
+        );
+    }
+}

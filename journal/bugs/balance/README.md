@@ -27,3 +27,4 @@
 | [RS2, RS3](experts-that-run-away.md) | Absorbing the bias made the routers' rows grow without end, which ruined long jobs. |
 | [Megatron's padding](padding-in-megatrons-capacity.md) | Padding pushed real tokens out of Megatron's capacity. |
 | [Stock checkpoints](stock-checkpoints-of-other-trainers.md) | A steered model of another trainer cannot load a stock checkpoint (open). |
+| [RP3, G55](rp3-g55-a-full-replica-and-whole-visits.md) | On whole layers, hosts passed 1.3 times the mean load with no fault. |

@@ -39,7 +39,7 @@ Only the chosen ones were built, unless a figure is given.
 which the new holder tells. The capacity leader is told too. The messages of routing are otherwise the same, and a visit runs the unchanged code with one token holder and one expert host.
 
 **The load limit is paced.** A host may use 15% of its limit at once, and gets the rest in step with the microbatches' numbers. It counts the rows that it has really computed, after drops.
-A host at its limit is chosen only if all bidders with room are, and then by the least excess. What is left at the end of a step lowers its next limit, so hosts take turns where one step cannot be level.
+A host at its limit is chosen only if all bidders are, [even those without room](../../bugs/balance/rp3-g55-a-full-replica-and-whole-visits.md), and then by the least excess. What is left at the end of a step lowers its next limit, so hosts take turns where one step cannot be level.
 
 **Each host lists the microbatches in its sums,** for each bucket, and seals the list before the sums leave. The step's check wants each exactly once in each layer. Token accounting cannot see
 that mistake: with sums that leave one microbatch early, every row is still accounted for. The simulator plants that bug, and the step is refused.

@@ -1,6 +1,6 @@
 //! What a replica says of itself when it is asked to take a microbatch, and which replica the sender then prefers. Pure.
 //!
-//! Invariant: a replica that would pass its load limit is chosen only if all that have room would.
+//! Invariant: a replica that would pass its load limit is chosen only if all would, or for the one run that cannot wait for room.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -40,6 +40,12 @@ impl Bid {
     pub fn rank(&self, link_s: f64) -> impl Ord + use<> {
         // The bits of numbers that are not negative sort as the numbers do.
         (!self.has_room, self.excess_rows.to_bits(), (self.queue_s + link_s).to_bits())
+    }
+
+    /// Whether the best of some `bids` is better than waiting. While a slow replica is full, the rest of the window would otherwise
+    /// circulate through its fellows, and no later step could make up for that.
+    pub fn is_good_among<'a>(&self, mut bids: impl Iterator<Item = &'a Self>) -> bool {
+        self.has_room && bids.all(|other| self.excess_rows <= other.excess_rows)
     }
 }
 

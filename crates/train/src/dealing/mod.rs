@@ -8,7 +8,8 @@
 //! The [ledger] decides that, and the [book] has them routed as before.
 //!
 //! Invariant: at most a window of runs is in flight, and the replicas of each span together have room for so many. A run
-//! therefore waits for room only just after a loss, or until a replica has added the gradients to which it has lent that room.
+//! therefore waits for room only just after a loss, until a replica has added the gradients to which it has lent that room, or
+//! because those that have room are at their load limits.
 
 mod bids;
 mod book;

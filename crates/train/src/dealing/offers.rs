@@ -74,14 +74,14 @@ impl Dealing {
             let link_s = |rank| if span == 0 { 0.0 } else { self.link_s(rank) };
             let best = bids.iter().min_by_key(|&(&rank, bid)| bid.rank(link_s(rank)));
             let (rank, terms) = match best.map(|(&rank, &bid)| (rank, bid)) {
-                Some((rank, bid)) if bid.has_room => (rank, Terms::AsBid(bid.taken)),
-                Some((rank, _)) if unasked.is_empty() => {
+                Some((rank, bid)) if bid.is_good_among(bids.values()) => (rank, Terms::AsBid(bid.taken)),
+                Some((rank, bid)) if unasked.is_empty() => {
                     if !self.may_overdraw(run, at, attempt).await? {
                         sleep(pause).await;
                         (pause, bids) = (ROOM_PAUSES[1].min(2 * pause), BTreeMap::new());
                         continue;
                     }
-                    (rank, Terms::Always)
+                    (rank, if bid.has_room { Terms::AsBid(bid.taken) } else { Terms::Always })
                 }
                 _ if replicas.len() == 1 => (replicas[0].rank, Terms::IfRoom),
                 _ => {

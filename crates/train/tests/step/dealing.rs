@@ -101,6 +101,38 @@ async fn a_fast_replica_takes_more_but_stops_at_the_load_limit() {
     }
 }
 
+/// Hosts on probation have little room, so they are full while the rest of the window could circulate through the others.
+#[tokio::test(start_paused = true)]
+async fn the_fellows_of_a_full_replica_stop_at_the_load_limit_too() {
+    let keys = [WHOLE, "model.layers=2", "model.expert_width=200", "steps=6", "tokens_per_step=1536"];
+    let keys =
+        [&keys[..], &["parallelism = { partition_tokens = 24, microbatch_tokens = 24 }", WHOLE]].concat();
+    let fixture = Fixture::new(&[&keys[..], &["parallelism.microbatches_in_flight=8"]].concat());
+    let (mut cluster, mut rows) = (start(&fixture, 6, 0).await, [0; 6]);
+    cluster.trainers.iter_mut().for_each(|it| it.context.checks.ranks_on_probation = vec![1, 2]);
+    // The head's host works only now and then, so that every visit waits for it.
+    let step = async |trainer: &mut Trainer| {
+        let (has_the_head, mut step) = (trainer.context.rank == 5, Box::pin(trainer.step()));
+        if !has_the_head {
+            return step.await;
+        }
+        loop {
+            if let Some(output) = futures::FutureExt::now_or_never(&mut step) {
+                return output;
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    for _ in 0..6 {
+        let outputs = try_join_all(cluster.trainers.iter_mut().map(step)).await.unwrap();
+        for LayerRecord { host_load, .. } in cluster.save(outputs).unwrap().record.layers {
+            rows.iter_mut().zip(host_load.values()).for_each(|(sum, rows)| *sum += rows);
+        }
+    }
+    let loads = rows.map(|it| it as f64 * 6.0 / rows.iter().sum::<u64>() as f64);
+    assert!(loads.iter().all(|&load| load < 1.3), "{loads:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_replica_never_holds_more_than_it_has_room_for_and_no_rows_travel() {
     let mut cluster = with_a_greedy_host(&["parallelism.microbatches_in_flight=12"], 4).await;

@@ -142,7 +142,7 @@ pub(super) fn ranked(job: &Job, hosts: &[HostShape]) -> Vec<Candidate> {
             }
         }
     }
-    let mut ranked = Vec::from_iter(best.into_values().chain(costs.of_whole_layers(&ranks)));
+    let mut ranked = Vec::from_iter(best.into_values().chain(costs.of_whole_layers(&machines)));
     ranked.sort_by_key(order);
     ranked
 }

@@ -29,10 +29,25 @@ const DEALT_PIPELINE_COST: f64 = 1.03;
 /// The most expert work that a replica is given, over the mean.
 const DEALT_LOAD_MAX: f64 = 1.28;
 
+/// In a model with fewer layers, each has so large a part of the hosts that no pass would outlive their loss in any order.
+const SCATTERED_FROM_LAYERS: usize = 4;
+
+/// The ranks of these `machines` in the order of the line. Machines with neighbouring names, or of one rack, are often taken away
+/// together, and a pass ends if they are all the replicas of a layer. Multiples of the golden ratio put any run of them far apart.
+fn line_order(machines: &[&[u32]], layers: usize) -> Vec<u32> {
+    const GOLDEN_FRACTION: u32 = 0x9e37_79b9;
+    let mut machines = machines.to_vec();
+    if layers >= SCATTERED_FROM_LAYERS {
+        machines.sort_by_key(|ranks| ranks[0].wrapping_mul(GOLDEN_FRACTION));
+    }
+    machines.concat()
+}
+
 impl CostModel<'_> {
-    /// `ranks` are in the order of the line. Nothing if the job may not have whole layers, or they do not fit.
-    pub(super) fn of_whole_layers(&self, ranks: &[u32]) -> Option<Candidate> {
+    /// For the ranks of each of the `machines`. Nothing if the job may not have whole layers, or they do not fit.
+    pub(super) fn of_whole_layers(&self, machines: &[&[u32]]) -> Option<Candidate> {
         let MemoryModel { job, model, layout, .. } = &self.memory;
+        let ranks = &line_order(machines, model.moe_layers());
         if !tries_whole_layers(job, model, ranks.len()) {
             return None;
         }
@@ -96,7 +111,8 @@ impl CostModel<'_> {
             parallelism,
             is_uneven: false,
             excess_bytes: 0,
-            overload: (load - LOAD_PROMISED).max(0.0),
+            // Other plans give the worst that may happen. Here whole visits put some host above the promise in every step.
+            overload: if load > LOAD_PROMISED { f64::INFINITY } else { 0.0 },
         })
     }
 
