@@ -173,6 +173,45 @@ fn a_host_that_the_pass_needs_stays_for_a_step_that_fits_its_notice() {
     });
 }
 
+/// Has another host go in one of several ways just `before` or after a needed one gets its notice.
+#[test]
+fn it_stays_although_another_host_goes_meanwhile() {
+    let cases = [(0, true), (0, false), (5000, false), (LONG_NOTICE_MS, true)];
+    Vec::from_iter((0..2).flat_map(|which| cases.map(|it| (which, it)))).into_par_iter().for_each(|case| {
+        let (which, (notice_ms, before)) = case;
+        let records = LINE.run(1, |cluster| {
+            await_share(cluster, 1, 0.3);
+            let (needed, other) = (needed_hosts(cluster)[which], replicas(cluster)[0]);
+            let mut events = [(needed, LONG_NOTICE_MS), (other, notice_ms)];
+            events.rotate_left(usize::from(before));
+            for (host, notice_ms) in events {
+                assert!(cluster.take_back(host, notice_ms));
+                cluster.wait(if before { 50 } else { 4000 });
+            }
+            cluster.wait_until("the step is saved", |it| it.committed_step() >= Some(1));
+            assert_eq!(cluster.survivals().finished, 1, "{case:?}");
+            cluster.wait_until("it has gone", |it| it.has_exited(needed));
+            assert!(cluster.take_hosts_let_go().contains(&needed), "{case:?}");
+        });
+        let most = if notice_ms == 0 { MICROBATCHES / 2 } else { IN_FLIGHT };
+        assert!(recomputed(&records[0]) <= most, "{case:?}: {}", recomputed(&records[0]));
+    });
+}
+
+#[test]
+fn the_pace_of_a_first_step_shows_that_it_cannot_fit() {
+    (0..2).into_par_iter().for_each(|which| {
+        let records = LINE.run(1, |cluster| {
+            await_share(cluster, 1, 0.2);
+            let leaver = needed_hosts(cluster)[which];
+            assert!(cluster.take_back(leaver, 20_000));
+            cluster.wait(8000);
+            assert_eq!(cluster.take_hosts_let_go(), [leaver]);
+        });
+        assert_eq!(recomputed(&records[0]), MICROBATCHES);
+    });
+}
+
 #[test]
 fn it_goes_at_once_if_the_step_cannot_fit_and_the_record_counts_that_step() {
     (0..2).into_par_iter().for_each(|which| {

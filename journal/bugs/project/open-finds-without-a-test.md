@@ -13,8 +13,6 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 | TA4 | `Trimtab-Revision` gives no 409 after the whole pool was rolled back. | It was not run again under ballots. |
 | TA2 | One spot host halves a job's estimate although both copies go to stable hosts, so a user passes a cap on disk. | `placement/saving.rs` spreads the copies over all hosts. |
 | TC3 | After a prune, a restored job is not marked for a host that its first pool finds faulty later. | [Its fix was undone](../archive/tc3-a-prune-before-a-finding.md). |
-| TG1 to TG4 | On whole layers, a needed host's notice costs the step if another host leaves or dies too, and is waited out in vain in a long first step. | [The entry](../step/rp4-a-notice-to-a-host-that-the-pass-needs.md) has the causes. |
-| TB1 | After a peer freezes, what an unsaved step printed is shown as a saved step's. | An aborted generation leaves its output in the warm engine. |
 
 ## Not yet worked on
 
@@ -26,4 +24,4 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 | OP4, OP5 | An admitted job stalls while it is archived, or at its last step. |
 | OP7 to OP11 | The fleet guide's commands on Slurm, a prune's leftovers, and a dry run that upgrades a pool. |
 | CN3, CN19, DH1 to DH7 | A sound job is shown as stalled after `save.every` is raised, and the figures of progress and of changes are wrong. |
-| RP3, LM7, MA1, MA2, MA6, MA7 | Hosts pass 1.3 times the mean load, and experts serve late on 128 machines. |
+| MA1, MA2, MA6, MA7 | Experts serve late on 128 machines. |

@@ -23,3 +23,7 @@
 | [Probation](probation-turned-survival-off.md) | One host on probation made every loss cost the step. |
 | [MA4](ma4-a-suspicion-cost-more-than-a-kill.md) | A pause of the only server discarded the step. |
 | [RP8, LM5](rp8-lm5-another-kind-of-plan.md) | One loss cost the step if the remaining hosts got another kind of plan. |
+| [TG1 to TG4](tg1-to-tg4-a-needed-host-and-a-second-event.md) | A needed host's notice cost the step if another host went too. |
+| [MA3](ma3-neighbours-held-whole-layers.md) | Twelve neighbouring machines were all the replicas of two layers. |
+| [TK1](tk1-a-skipped-step-kept-its-shares.md) | With tight memory and `save.every` above 1, whole layers deadlocked. |
+| [TK2](tk2-a-stripe-that-counted-twice.md) | A wrong step was saved, in which a leaver's stripe counted twice. |

@@ -13,4 +13,4 @@ A step may end in time if it has never been timed, or if three quarters of what 
 
 **Cost.** A job's first step may use up such a host's whole notice in vain. A step that does not fit is still lost, as with the host's death.
 
-**What remains.** No new generation takes a host that has a notice. So the step is also lost if another host leaves or dies meanwhile, as a second tester, a model, has shown (TG1 to TG3). The pace of a first step could tell that it will not fit (TG4).
+**What remained.** The step was also lost if another host left or died meanwhile. [That is fixed too](tg1-to-tg4-a-needed-host-and-a-second-event.md).

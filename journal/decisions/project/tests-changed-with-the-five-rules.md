@@ -3,11 +3,12 @@
 A reviewer, a model that wrote none of them, read the changes from 51915c4c to de3d0790, less e31e8e88 to ff53ba0e. It ran nothing.
 Four changes loosen a fault test and must be restored. Three more leave a gap that should be closed.
 
-**What we did about it.** All four are restored as the reviewer asked, and pass. The first passes in its first form, with no allowance. The three gaps are still open.
+**What we did about it.** All four are restored as the reviewer asked, and pass. The first passes in its first form, with no allowance. Of the three gaps, the first is closed by `a_second_trouble_before_a_saved_step_discards_all_work_and_so_does_a_grave_fault_at_once`.
 
 **One more change came afterwards.** The fixes moved the draws of `pipelines_of_whole_layers_pass`, and its seed 2 then showed an open bug: a host had 1.3125 times the mean load in its only step, which no fault touched.
 We did not fix that, since the proposed change to dealing moves every other seed too. The seed stays, and is judged on every other promise. Its load alone is now an expected failure, `a_host_that_is_lost_after_one_step_without_a_fault_was_level`, which fails CI as soon as the seed holds again.
 A third reviewer, a model, found the four restorations right, and asked that only this very ratio, host and step be excused, which is now so. It also objected that the test was right and that the system is not fixed. That objection stands, and nobody has found the commit that moved this seed's draws.
+[The planner has since been fixed](../../bugs/balance/rp3-g55-a-full-replica-and-whole-visits.md), and the excuse and its expected failure are gone.
 
 **Three more came when all fixes first ran together.** A fourth reviewer, a model, accepted the last, and **objected to the first two.**
 The checker excused every seed whose servers are cut off. It has been restored since, now that [a listing carries its host's notice](../../bugs/saving/a-notice-that-the-leader-had-not-heard.md). The second test's timing was changed after a failure, so a test of an early cut should demand that the host is taken back.

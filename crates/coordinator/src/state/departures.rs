@@ -90,6 +90,7 @@ impl State {
                 || live.successor.as_ref().is_some_and(|successor| successor.has(host));
             live.involved.contains(host)
                 || live.adopts_from.contains(host)
+                || live.grant.contains(host) && self.stays_for_the_step(live, host)
                 || may_serve_a_successor && serves_a_successor
         })
     }

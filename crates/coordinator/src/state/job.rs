@@ -119,6 +119,8 @@ pub(crate) struct Live {
     pub findings: Findings,
     /// Whether the generation that saved its last step, or any since, has had whole layers, so that its hosts may be in a pass.
     pub may_have_a_pass: bool,
+    /// The hosts of its latest generation that may have work of the next step on whole layers. See `stayers`.
+    pub step_hosts: BTreeSet<HostId>,
     /// Whether finished work has outlived a crash or a hang since its last saved step. That work may be the cause of the next.
     pub has_kept_work_through_trouble: bool,
     pub suspects: Option<CachedSuspects>,

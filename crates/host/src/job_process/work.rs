@@ -163,19 +163,18 @@ impl Generations {
                 let leavers = BTreeMap::from_iter(others.into_iter().chain([first]));
                 let role = &reporter.assignment.get()?.role;
                 if role.placement.parallelism.has_whole_layers() {
-                    let notices = |Role { members, .. }: &Role, can_be_saved: bool| Notices {
+                    let notices = |Role { members, .. }: &Role| Notices {
                         step: step.map(|it| it.step),
                         ranks: (0..members.len())
                             .filter(|&it| leavers.contains_key(&members[it].id))
                             .collect(),
-                        may_end_in_time: can_be_saved && step.is_some_and(|it| it.may_end_in_time),
+                        may_end_in_time: step.is_some_and(|it| it.may_end_in_time),
                     };
-                    // This generation finishes an earlier one's pass, but its own is saved only if nobody has left it.
                     host.winding_up
                         .lock()
                         .iter()
-                        .for_each(|it| it.control.open.ask_to_leave(notices(&it.role, true)));
-                    lot.open.ask_to_leave(notices(role, !lot.open.is_wound_up()));
+                        .for_each(|it| it.control.open.ask_to_leave(notices(&it.role)));
+                    lot.open.ask_to_leave(notices(role));
                     return leavers
                         .contains_key(&role.members[role.rank].id)
                         .then(|| lot.has_notice.cancel());

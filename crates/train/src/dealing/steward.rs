@@ -22,7 +22,8 @@ use crate::context::Context;
 use crate::cross_check::checker;
 use crate::error::garbled;
 use crate::exec::{Address, Place, encode};
-use crate::{Notices, OUT_ONE_IN_MAX, TrainError};
+use crate::lots::Leavers;
+use crate::{OUT_ONE_IN_MAX, TrainError};
 
 /// Its rank. A pass cannot go on without it.
 pub(crate) const STEWARD: usize = 0;
@@ -69,6 +70,16 @@ pub(super) enum Report {
 fn leave_out(ledger: &mut Ledger, peer: usize, heirs: Option<Vec<usize>>) -> Result<(), TrainError> {
     let has_replicas = ledger.leave_out(peer, heirs);
     if has_replicas { Ok(()) } else { Err(MeshError { peer, kind: MeshErrorKind::Closed }.into()) }
+}
+
+/// Whether the pass could go on `without` these ranks.
+fn outlives(dealing: &Dealing, context: &Context, without: &BTreeSet<usize>) -> bool {
+    let checks = |span, &rank: &usize| checker(context, span, rank).is_some_and(|it| without.contains(&it));
+    let mut on_probation = context.checks.ranks_on_probation.iter().filter(|it| !without.contains(it));
+    !without.contains(&STEWARD)
+        && !on_probation.any(|rank| (0..dealing.spans.len()).any(|span| checks(span, rank)))
+        && OUT_ONE_IN_MAX * without.len() <= context.placement.hosts.len()
+        && dealing.spans.iter().all(|span| span.replicas.iter().any(|it| !without.contains(&it.rank)))
 }
 
 impl Steward {
@@ -126,24 +137,23 @@ impl Steward {
         needed.find(|rank| out.contains(rank))
     }
 
-    /// Lets the hosts with `notices` hand in their shares. If the pass cannot outlive them, it has their whole notice or ends at once.
-    fn let_leave(&self, dealing: &Dealing, batch: &Batch, notices: &Notices) -> Result<(), TrainError> {
+    /// Lets the `leavers` hand in their shares. If the pass cannot outlive them all, only those go that cannot wait for its end. If it
+    /// cannot outlive those either, it ends at once.
+    fn let_leave(&self, dealing: &Dealing, batch: &Batch, leavers: &Leavers) -> Result<(), TrainError> {
         let (gone, hosts) = (dealing.gone.borrow().clone(), batch.context.placement.hosts.len());
-        let ranks = Vec::from_iter(notices.ranks.difference(&gone).copied());
-        let is_meant = notices.step.is_none_or(|step| step == batch.step);
-        let Some(&peer) = ranks.first().filter(|_| is_meant) else { return Ok(()) };
-        let without = BTreeSet::from_iter(gone.union(&notices.ranks).copied());
-        let checks =
-            |span, &rank: &usize| checker(batch.context, span, rank).is_some_and(|it| without.contains(&it));
-        let mut on_probation =
-            batch.context.checks.ranks_on_probation.iter().filter(|it| !without.contains(it));
-        let outlives_them = !without.contains(&STEWARD)
-            && !on_probation.any(|rank| (0..dealing.spans.len()).any(|span| checks(span, rank)))
-            && OUT_ONE_IN_MAX * without.len() <= hosts
-            && dealing.spans.iter().all(|span| span.replicas.iter().any(|it| !without.contains(&it.rank)));
-        if !outlives_them {
-            let error = MeshError { peer, kind: MeshErrorKind::Closed };
-            return if notices.may_end_in_time { Ok(()) } else { Err(error.into()) };
+        if leavers.step.is_some_and(|step| step != batch.step) {
+            return Ok(());
+        }
+        let outlives = |ranks: &BTreeSet<usize>| outlives(dealing, batch.context, &(&gone | ranks));
+        let chosen = if outlives(&leavers.ranks) { &leavers.ranks } else { &leavers.pressed };
+        let ranks = Vec::from_iter(chosen.difference(&gone).copied());
+        let Some(&peer) = ranks.first() else { return Ok(()) };
+        if !outlives(chosen) {
+            tracing::info!(
+                step = batch.step,
+                "the pass ends, since it needs hosts that cannot wait for its end"
+            );
+            return Err(MeshError { peer, kind: MeshErrorKind::Closed }.into());
         }
         dealing.open.note_leavers(&ranks);
         let (word, ledger) = (Request::Leaving { ranks }, self.ledger.lock());

@@ -40,6 +40,7 @@ pub(crate) use open::Lot;
 pub use open::OpenLot;
 pub(crate) use retries::Retries;
 pub(crate) use share::{Proof, Share, Shares};
+pub(crate) use survival::Leavers;
 pub(crate) use survival::Survival;
 pub use survival::{Notices, OUT_ONE_IN_MAX};
 

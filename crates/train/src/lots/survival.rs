@@ -19,8 +19,8 @@ use crate::TrainError;
 /// A pass that has lost more than one host in so many begins again. What is left of its line would be slow, and far from level.
 pub const OUT_ONE_IN_MAX: usize = 3;
 
-/// The hosts that are asked to leave a pass on whole layers.
-#[derive(Clone, Default)]
+/// Some hosts that are asked to leave a pass on whole layers.
+#[derive(Clone)]
 pub struct Notices {
     /// The step that they must leave. Without one it is any.
     pub step: Option<u64>,
@@ -28,6 +28,15 @@ pub struct Notices {
     pub ranks: BTreeSet<usize>,
     /// Whether the step may end before they go. They then stay if the pass could not outlive them.
     pub may_end_in_time: bool,
+}
+
+/// All that have been asked to leave one step.
+#[derive(Clone, Default)]
+pub(crate) struct Leavers {
+    pub step: Option<u64>,
+    pub ranks: BTreeSet<usize>,
+    /// Those of them that cannot wait for its end.
+    pub pressed: BTreeSet<usize>,
 }
 
 /// What a host and its pass tell each other.
@@ -40,7 +49,7 @@ pub(super) struct Outages {
     leavers: watch::Sender<BTreeSet<usize>>,
     /// Both of those together.
     gone: watch::Sender<BTreeSet<usize>>,
-    notices: watch::Sender<Notices>,
+    notices: watch::Sender<Leavers>,
     wound_up: SetOnce<()>,
     /// Whether the steward has said so. Hosts that are quicker to seal their shares then close their links.
     is_complete: AtomicBool,
@@ -88,16 +97,17 @@ impl OpenLot {
 
     /// Asks some hosts to hand in their shares and end, beside those that were asked before for the same step. Only the steward
     /// must be told, and it may be between two passes.
-    pub fn ask_to_leave(&self, mut notices: Notices) {
+    pub fn ask_to_leave(&self, Notices { step, ranks, may_end_in_time }: Notices) {
         self.0.outages.notices.send_modify(|known| {
-            if known.step == notices.step {
-                notices.ranks.append(&mut known.ranks);
+            if known.step != step {
+                *known = Leavers { step, ..Leavers::default() };
             }
-            *known = notices;
+            known.pressed.extend(ranks.iter().filter(|_| !may_end_in_time));
+            known.ranks.extend(ranks);
         });
     }
 
-    pub(crate) fn watch_notices(&self) -> watch::Receiver<Notices> {
+    pub(crate) fn watch_notices(&self) -> watch::Receiver<Leavers> {
         self.0.outages.notices.subscribe()
     }
 

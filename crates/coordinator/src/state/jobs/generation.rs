@@ -98,6 +98,10 @@ pub(crate) struct Generation {
     pub commits: u64,
     /// When the job's newest step was saved, in Unix seconds.
     pub saved_at: Option<f64>,
+    /// The hosts with a notice that have said that they have left its pass on whole layers.
+    pub handed_in: BTreeSet<HostId>,
+    /// Whether the steward has said that such a pass is over.
+    pub pass_has_ended: bool,
 }
 
 /// The hosts of a generation that is started or adopted.
@@ -281,11 +285,14 @@ impl State {
         let sessions: BTreeMap<HostId, u64> =
             involved.filter_map(|peer| Some((peer.id.clone(), *planned_sessions.get(&peer.id)?))).collect();
         let heir = self.jobs[&id.job].heir().filter(|it| it.role == assignments[0].role);
+        let live = &self.jobs[&id.job].live;
         // A successor that has begun with such a host is better handed over again than stopped.
         let is_leaving = |id: &HostId| {
-            self.hosts[id].is_leaving() && (self.may_be_released(id) || !heir.is_some_and(|it| it.has(id)))
+            self.hosts[id].is_leaving()
+                && (self.may_be_released(id) || !heir.is_some_and(|it| it.has(id)))
+                && !self.stays_for_the_step(live, id)
         };
-        if self.jobs[&id.job].live.grant != grant
+        if live.grant != grant
             || !self.lost_sessions(&sessions).is_empty()
             || sessions.keys().any(is_leaving)
             || prepared.is_some() && heir.is_none_or(|it| !self.lost_sessions(&it.sessions).is_empty())
@@ -348,6 +355,7 @@ impl State {
         live.phase.go_to(if saved_by == id.number { Phase::Steady } else { Phase::FirstStep });
         live.steward = has_whole_layers.then(|| members[0].clone());
         live.may_have_a_pass |= has_whole_layers;
+        live.step_hosts = members.iter().filter(|_| has_whole_layers).cloned().collect();
         live.wind_down =
             if is_self_test { WindDown::default() } else { WindDown::of(id.clone(), members[0].clone()) };
         Generation {
@@ -359,11 +367,14 @@ impl State {
             is_self_test,
             commits: 0,
             saved_at: None,
+            handed_in: BTreeSet::new(),
+            pass_has_ended: false,
         }
     }
 
     /// Orders the hosts that are still working for `generation` to stop, unless they have gone on to its heir.
-    pub(super) fn dismiss(&mut self, Generation { id, members, .. }: &Generation, ending: &Ending) {
+    pub(super) fn dismiss(&mut self, generation: &Generation, ending: &Ending) {
+        let Generation { id, members, .. } = generation;
         let JobEntry { record, live } = self.job(&id.job);
         let is_sound = match ending.doubt(live.health.ended_within_a_pass) {
             Doubt::None => true,
@@ -373,6 +384,7 @@ impl State {
         // A step on whole layers is worth the wait for a host that the job cannot do without.
         let awaits_a_host = live.may_have_a_pass && record.wants_hosts();
         let goes_on = is_sound && (awaits_a_host || !live.grant.is_empty());
+        live.choose_stayers(generation, goes_on);
         let stop = |host| match goes_on && !ending.is_trouble_of(host) {
             true => protocol::Order::Interrupt(id.clone()),
             false => protocol::Order::Stop(id.clone()),
@@ -404,6 +416,7 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::state::tests::pool;
 
     #[test]
     fn a_frozen_process_that_was_killed_is_like_a_lost_host_and_a_stuck_one_that_lives_loses_its_own_work() {
@@ -416,5 +429,45 @@ mod tests {
         };
         assert_eq!(outcome(protocol::vitals::PROCESS_IS_FROZEN), (Doubt::None, [false; 2]));
         assert_eq!(outcome("the computation is blocked"), (Doubt::Trouble, [true, false]));
+    }
+
+    /// Ends one generation of three hosts for each of these faults of the second, with no step saved in between. Returns for each
+    /// which hosts may keep their work.
+    fn keepers_after<const COUNT: usize>(faults: [Fault; COUNT]) -> [Vec<bool>; COUNT] {
+        let state = &mut pool();
+        let (job, members) =
+            (state.jobs.keys().next().unwrap().clone(), Vec::from_iter(state.hosts.keys().cloned()));
+        state.job(&job).live.grant.clone_from(&members);
+        state.job(&job).live.phase.go_to(Phase::Forming);
+        faults.map(|fault| {
+            let roster = Roster {
+                id: GenerationId { job: job.clone(), number: 1 },
+                mesh_id: 1,
+                members: members.clone(),
+                sessions: members.iter().cloned().zip(0..).collect(),
+                manifest_holders: Vec::new(),
+                has_whole_layers: true,
+            };
+            let generation = state.watch_generation(roster, false);
+            state.dismiss(&generation, &Ending::Faults(vec![(members[1].clone(), fault)]));
+            let keeps = |order| match order {
+                Order::Tell(_, protocol::Order::Interrupt(_)) => Some(true),
+                Order::Tell(_, protocol::Order::Stop(_)) => Some(false),
+                _ => None,
+            };
+            state.orders.drain(..).filter_map(keeps).collect()
+        })
+    }
+
+    #[test]
+    fn a_second_trouble_before_a_saved_step_discards_all_work_and_so_does_a_grave_fault_at_once() {
+        let (loss, stuck) =
+            (Fault::Closed("c".parse().unwrap()), Fault::Stuck("the computation is blocked".into()));
+        let keepers = keepers_after([loss.clone(), stuck, loss, Fault::Panicked]);
+        assert_eq!(keepers, [[true; 3], [true, false, true], [true; 3], [false; 3]]);
+        let host: HostId = "b".parse().unwrap();
+        for grave in [Fault::Refused(String::new()), Fault::WrongResult(host, String::new())] {
+            assert_eq!(keepers_after([grave]), [[false; 3]]);
+        }
     }
 }

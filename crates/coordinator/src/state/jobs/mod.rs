@@ -3,6 +3,7 @@
 //! `schedule` orders one driver for each job that it has granted hosts, and `suitability` says which hosts a job could use, to
 //! train or to keep its copies. A `generation` is planned with the help of `assign`, and `wind_down` lets it save a step before a
 //! planned change. Meanwhile its `successor` is prepared, from a `draft`. `takeover` adopts the generations that an earlier leader began.
+//! `stayers` keeps hosts with a notice for a step that has their work.
 //!
 //! `conclusion` decides what follows from a commit or from the end of a generation. It asks `blame` whom to leave out, or
 //! `health` if a link was the cause, and `own_code` before either for a job with its own code.
@@ -35,6 +36,7 @@ pub(crate) mod recoveries;
 mod relays;
 mod schedule;
 mod stable_room;
+mod stayers;
 pub(crate) mod successor;
 pub(crate) mod suitability;
 pub(crate) mod takeover;

@@ -140,12 +140,17 @@ impl State {
             {
                 ready = survivors;
             }
-            let live = &mut entry.live;
+            let next = if wait.is_allowed || wait.is_needed {
+                ready.clone()
+            } else {
+                self.with_stayers(&id, &ready)
+            };
+            let live = &mut self.job(&id).live;
             let is_kept = |host: &HostId| target.binary_search(host).is_ok();
             // Hosts that keep coming back must not end each generation before it has saved a step.
             let must_wait = live.phase == Phase::FirstStep && !is_outgrown && live.grant.iter().all(is_kept);
             let is_held_back = ready != live.grant && (wait.is_allowed || must_wait);
-            let grant = if is_held_back { live.grant.clone() } else { ready.clone() };
+            let grant = if is_held_back { live.grant.clone() } else { next };
             let joining = target.iter().filter(|host| grant.binary_search(host).is_err());
             let joining = joining.map(|host| (host.clone(), live.joining.get(host) == Some(&true))).collect();
             let has_changed = grant != live.grant || joining != live.joining;

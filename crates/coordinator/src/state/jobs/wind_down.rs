@@ -38,6 +38,8 @@ const MOVES_TO_SAVE: f64 = 2.0;
 const SAVE_SLACK: Duration = Duration::from_secs(5);
 /// A step gets a notice that covers this part of what is thought to be left of it, since giving it up costs far more than trying.
 const SHARE_WORTH_A_TRY: f64 = 0.75;
+/// Hosts report their progress once a second, so a shorter time shows no pace.
+const PACE_OBSERVED_FOR: Duration = Duration::from_secs(3);
 /// The least that a hand-over costs, which the hosts that join must make up for.
 const HAND_OVER_STEPS: f64 = 0.05;
 /// All hosts wait for about this part of the time that a newcomer's link needs for its state.
@@ -74,10 +76,10 @@ pub(crate) struct WindDown {
     pub slow_hosts: BTreeMap<HostId, Instant>,
     /// When the first of those, or of the hosts with a notice, must go.
     pub(super) deadline: Option<Instant>,
-    /// The hosts of whose notices it has been told.
-    announced_leavers: BTreeSet<HostId>,
-    /// On whole layers, what it was told with them.
-    step_to_leave: Option<StepToLeave>,
+    /// The hosts of whose notices it has been told, and on whole layers what it was told of each.
+    announced_leavers: BTreeMap<HostId, Option<StepToLeave>>,
+    /// When a pass was first seen to advance, and how far it had come. It stands in for the time of a step.
+    first_progress: Option<(Instant, Computing)>,
     /// The step after which its hosts have stopped.
     pub(super) last_step: Option<u64>,
     pub(super) wants_a_successor: bool,
@@ -129,6 +131,27 @@ impl WindDown {
         self.has_outgrown_its_plan = true;
     }
 
+    /// Whether the steward has been told that this host cannot wait for the end of the step.
+    pub(super) fn has_no_time_for(&self, host: &HostId) -> bool {
+        self.announced_leavers.get(host).is_some_and(|step| step.is_some_and(|it| !it.may_end_in_time))
+    }
+
+    fn note_progress(&mut self, computing: Option<Computing>, now: Instant) {
+        let computing = computing.filter(|it| it.share_done > 0.0);
+        let goes_on = |(_, first): &(Instant, Computing)| {
+            computing.is_some_and(|it| it.step == first.step && it.share_done >= first.share_done)
+        };
+        self.first_progress = self.first_progress.filter(goes_on).or(computing.map(|it| (now, it)));
+    }
+
+    /// How long a whole pass takes at the pace that this one has had. That is too long while a line fills, when little is at stake.
+    fn pass_time(&self, computing: Computing, now: Instant) -> Option<Duration> {
+        let (since, first) = self.first_progress.filter(|&(since, _)| now >= since + PACE_OBSERVED_FOR)?;
+        let share_seen = computing.share_done - first.share_done;
+        // A generation that has taken up a pass may have seen nothing but its pause.
+        (share_seen >= first.share_done).then(|| (now - since).div_f64(share_seen))
+    }
+
     pub fn ask_for_pause(&mut self, now: Instant) {
         if self.generation.is_some() {
             self.pause_asked_at.get_or_insert(now);
@@ -153,21 +176,29 @@ pub(crate) enum HandIn {
 }
 
 impl Live {
-    /// `None` unless the `fault` only tells of a hand-in. Each leaver speaks for itself, and is then added to those that are `done`.
+    /// `None` unless the `fault` only tells of a hand-in. Each leaver speaks for itself, which is noted in its `generation`.
     pub fn hand_in_shown_by(
         &self,
         reporter: &HostId,
         fault: &Fault,
-        done: &mut BTreeSet<HostId>,
+        generation: &mut Generation,
     ) -> Option<HandIn> {
         let (leavers, steward) = (&self.wind_down.announced_leavers, self.steward.as_ref()?);
         let Fault::Closed(peer) = fault else { return None };
         // A link between two leavers that both stay in the pass may fail like any other.
-        if !leavers.contains(peer) || leavers.contains(reporter) && reporter != peer && reporter != steward {
+        if !leavers.contains_key(peer)
+            || leavers.contains_key(reporter) && reporter != peer && reporter != steward
+        {
             return None;
         }
+        generation.pass_has_ended |= reporter == steward;
+        let done = &mut generation.handed_in;
         done.extend((reporter == peer).then(|| peer.clone()));
-        Some(if reporter == steward || leavers.is_subset(done) { HandIn::Over } else { HandIn::UnderWay })
+        Some(if reporter == steward || leavers.keys().all(|id| done.contains(id)) {
+            HandIn::Over
+        } else {
+            HandIn::UnderWay
+        })
     }
 
     /// Until when a pause may still wait for finished work.
@@ -190,7 +221,8 @@ impl JobEntry {
     fn next_step_ends_at(&self, now: Instant) -> Instant {
         let computing = self.live.health.computing().filter(|it| it.step > self.record.saved_step());
         let share_left = computing.map_or(1.0, |it| (1.0 - it.share_done).max(0.0));
-        now + self.step_time().unwrap_or_default().mul_f64(share_left)
+        let step_time = self.step_time().or_else(|| self.live.wind_down.pass_time(computing?, now));
+        now + step_time.unwrap_or_default().mul_f64(share_left)
     }
 
     /// Whether hosts that must go by the `deadline` should leave their pass on whole layers now. That rules out a hand-over, and they
@@ -203,11 +235,11 @@ impl JobEntry {
         !ends_in_time && self.live.health.computing().is_some_and(is_in_next_step)
     }
 
-    /// The step that hosts with this `deadline` are to leave. Once it cannot end in time, it is not thought to again.
-    fn step_to_leave(&self, deadline: Instant, now: Instant) -> StepToLeave {
+    /// The step that a `host` with this `deadline` is to leave. Once it cannot end in time, it is not thought to again.
+    fn step_to_leave(&self, host: &HostId, deadline: Instant, now: Instant) -> StepToLeave {
         let step = self.record.saved_step() + 1;
-        let is_given_up =
-            self.live.wind_down.step_to_leave == Some(StepToLeave { step, may_end_in_time: false });
+        let announced = self.live.wind_down.announced_leavers.get(host).copied().flatten();
+        let is_given_up = announced == Some(StepToLeave { step, may_end_in_time: false });
         let may_end_at = now + (self.next_step_ends_at(now) - now).mul_f64(SHARE_WORTH_A_TRY);
         StepToLeave { step, may_end_in_time: !is_given_up && may_end_at < deadline }
     }
@@ -313,6 +345,10 @@ impl State {
             Some(_) => {}
             None => wind_down.is_overdue |= wind_down.is_due() && !awaits_a_successor,
         }
+        let live = &mut self.job(job).live;
+        if live.wind_down.is_overdue {
+            live.step_hosts.clear();
+        }
     }
 
     pub fn note_last_step(&mut self, job: &JobId, step: u64) {
@@ -390,7 +426,8 @@ impl State {
         let notice_ends_at = involved.iter().filter_map(|id| Some(self.notice(id)?.works_until)).min();
         let can_trade = !self.is_being_upgraded()
             || self.have_one_protocol(self.jobs[job].live.grant.iter().chain(ready));
-        let Live { wind_down, grant, leaving, suspicion, .. } = &mut self.job(job).live;
+        let Live { wind_down, grant, leaving, suspicion, health, steward, .. } = &mut self.job(job).live;
+        wind_down.note_progress(steward.as_ref().and_then(|_| health.computing()), now);
         let is_held_back = ready != grant && !wait.is_early;
         wind_down.is_early = ready != grant && wait.is_early;
         wind_down.slow_hosts.retain(|id, _| leaving.binary_search(id).is_ok());
@@ -418,26 +455,31 @@ impl State {
         self.announce_leavers(job, now);
     }
 
-    /// A notice may end before the step does.
+    /// A notice may end before the step does. Each host is judged by its own.
     fn announce_leavers(&mut self, job: &JobId, now: Instant) {
         let entry @ JobEntry { live: Live { wind_down, grant, steward, .. }, .. } = &self.jobs[job];
-        let is_time =
-            || steward.is_none() || wind_down.deadline.is_some_and(|it| entry.is_time_to_hand_in(it, now));
-        let Some(generation) = wind_down.generation.as_ref().filter(|_| wind_down.is_urgent && is_time())
-        else {
-            return;
+        let Some(generation) = wind_down.generation.clone().filter(|_| wind_down.is_urgent) else { return };
+        let news = |id: &HostId| {
+            let deadline = self.notice(id)?.works_until;
+            let step = steward.as_ref().map(|_| entry.step_to_leave(id, deadline, now));
+            let is_time = step.is_none() || entry.is_time_to_hand_in(deadline, now);
+            (is_time && wind_down.announced_leavers.get(id) != Some(&step))
+                .then(|| (step, (id.clone(), deadline - now)))
         };
-        let step = wind_down.deadline.filter(|_| steward.is_some()).map(|it| entry.step_to_leave(it, now));
-        let is_news =
-            |id: &&HostId| step != wind_down.step_to_leave || !wind_down.announced_leavers.contains(*id);
-        let time_left = |id: &HostId| Some((id.clone(), self.notice(id)?.works_until - now));
-        let leavers = Vec::from_iter(grant.iter().filter(is_news).filter_map(time_left));
-        let Some((first, others)) = leavers.split_first() else { return };
-        let order = || protocol::Order::HandIn(generation.clone(), first.clone(), others.to_vec(), step);
-        self.orders.extend(grant.iter().map(|id| Order::Tell(id.clone(), order())));
-        let wind_down = &mut self.job(job).live.wind_down;
-        wind_down.announced_leavers.extend(leavers.into_iter().map(|(id, _)| id));
-        wind_down.step_to_leave = step;
+        let mut news = Vec::from_iter(grant.iter().filter_map(news));
+        // A host of protocol 17 judges all leavers by its latest order.
+        news.sort_by_key(|(step, _)| step.map(|it| !it.may_end_in_time));
+        for alike in news.chunk_by(|one, other| one.0 == other.0) {
+            let ((step, first), others) =
+                (&alike[0], || alike[1..].iter().map(|(_, it)| it.clone()).collect());
+            let order = || protocol::Order::HandIn(generation.clone(), first.clone(), others(), *step);
+            self.orders.extend(grant.iter().map(|id| Order::Tell(id.clone(), order())));
+        }
+        self.job(job)
+            .live
+            .wind_down
+            .announced_leavers
+            .extend(news.into_iter().map(|(step, (id, _))| (id, step)));
     }
 
     fn ask_for_save(&mut self, job: &JobId) {

@@ -4,7 +4,7 @@
 //! Invariant: a step is committed by swapping (generation, previous saved step) for (generation, step, manifest), so an older
 //! generation can commit nothing, however late it wakes. A step whose acknowledgement was lost with a leader is swapped for itself.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -168,7 +168,7 @@ impl Driver<'_> {
         let mut changes = self.term.changes();
         changes.mark_changed();
         let (mut faults, mut deadline, mut serving, mut tests) = (Vec::new(), None, 0, Vec::new());
-        let (mut first_fault_at, mut handed_in) = (None, BTreeSet::new());
+        let mut first_fault_at = None;
         // A self-test waits for every host, since one that fails at once must not decide for those that are still importing.
         while !generation.is_self_test || tests.len() + faults.len() < generation.members.len() {
             let (host, report) = tokio::select! {
@@ -207,7 +207,7 @@ impl Driver<'_> {
                 Report::Failed(fault) => {
                     let live = &self.term.state().jobs[self.job].live;
                     let are_closures = faults.iter().all(|(_, it)| matches!(it, Fault::Closed(_)));
-                    match live.hand_in_shown_by(&host, &fault, &mut handed_in) {
+                    match live.hand_in_shown_by(&host, &fault, generation) {
                         Some(HandIn::Over) if are_closures => return Ok(Ending::Dismissed),
                         Some(_) => continue,
                         None => {}
