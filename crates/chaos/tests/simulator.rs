@@ -118,11 +118,14 @@ fn pipelines_of_whole_layers_pass() {
 
 #[test]
 fn sums_that_leave_a_replica_too_early_get_their_step_refused() {
-    let scenario = Scenario { faults: Vec::new(), ..on_whole_layers(0) };
-    let broken = || SIMULATOR.run_scenario(0, &scenario, &Targets::new()).violations;
-    assert_eq!(broken(), []);
+    // On so many hosts the visits can be dealt evenly, so the job gets whole layers.
+    let mut scenario = Scenario { faults: Vec::new(), hosts_wanted: 5, ..on_whole_layers(0) };
+    scenario.layout.host_count = 5;
+    let run = || SIMULATOR.run_scenario(0, &scenario, &Targets::new());
+    let sound = run();
+    assert!(sound.saw_a_pipeline && sound.violations.is_empty(), "{sound:?}");
     plant(Some(Bug::SumsLeaveBeforeTheLastVisit));
-    let promises = Vec::from_iter(broken().iter().map(|violation| violation.promise));
+    let promises = Vec::from_iter(run().violations.iter().map(|violation| violation.promise));
     assert!(
         promises.contains(&Promise::Finishes) && !promises.contains(&Promise::SameAsCleanRun),
         "{promises:?}"
