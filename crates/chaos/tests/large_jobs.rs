@@ -65,14 +65,43 @@ fn links_of(host: Node) -> Vec<(Node, Node)> {
 }
 
 #[test]
-fn a_stable_host_that_gets_no_byte_for_twenty_seconds_of_a_turn_costs_only_those() {
+fn a_stable_host_whose_connections_starve_for_twenty_seconds_of_a_turn_costs_only_those() {
+    let outcome = run(|cluster| {
+        await_the_first_turn(cluster);
+        cluster.starve(&links_of(7), 20_000);
+    });
+    assert_eq!((outcome.hosts, outcome.survivals), (vec![HOSTS; STEPS as usize], Survivals::default()));
+}
+
+#[test]
+fn one_that_nobody_can_reach_for_that_long_is_left_out_and_costs_no_step() {
     let outcome = run(|cluster| {
         await_the_first_turn(cluster);
         cluster.cut(&links_of(7));
         cluster.wait(20_000);
         cluster.mend(&links_of(7));
     });
-    assert_eq!((outcome.hosts, outcome.survivals), (vec![HOSTS; STEPS as usize], Survivals::default()));
+    assert!(outcome.hosts.iter().all(|&hosts| hosts >= HOSTS - 1), "{outcome:?}");
+    assert_ne!(outcome.survivals, Survivals::default());
+    assert_eq!(outcome.digests, run(|_| ()).digests);
+}
+
+#[test]
+fn experts_serve_soon_after_a_link_has_died_and_the_job_says_how_soon() {
+    run(|cluster| {
+        await_the_first_turn(cluster);
+        let cut_at_s = cluster.now_s();
+        cluster.cut(&[(0, 70)]);
+        let shown_s = |cluster: &Scripted<'_>| {
+            let job = cluster.job("job")?;
+            job.recovering
+                .and_then(|it| it.serving_seconds)
+                .or(job.recoveries.first().and_then(|it| it.serving_seconds))
+        };
+        cluster.poll_until("the experts serve again", 100, |it| shown_s(it).is_some());
+        let (taken_s, shown_s) = (cluster.now_s() - cut_at_s, shown_s(cluster).unwrap());
+        assert!(taken_s < 25.0 && (taken_s - shown_s).abs() < 3.0, "{taken_s} s, shown as {shown_s}");
+    });
 }
 
 #[test]

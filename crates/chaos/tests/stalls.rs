@@ -121,6 +121,22 @@ fn nobody_is_left_out_for_a_link_that_was_silent_for_a_while_and_passes_its_prob
     });
 }
 
+/// Until its steps have been timed, a job that stands still is probed at once, so these probes meet the cut.
+#[test]
+fn a_host_that_is_left_out_for_a_link_that_was_silent_early_is_taken_back() {
+    on_a_running_job(HOSTS, &[], |cluster| {
+        let (link, from_s) = (between(&[5], &[6]), cluster.now_s());
+        cluster.cut(&link);
+        cluster.wait(7500);
+        cluster.mend(&link);
+        await_a_step_on(cluster, HOSTS - 1);
+        await_a_step_on(cluster, HOSTS);
+        assert!(cluster.recorder().saved_after(from_s).iter().all(|step| hosts_of(step).len() >= HOSTS - 1));
+        // Its penalty is two seconds for each host.
+        assert!(left_out(cluster).is_empty() && cluster.now_s() < from_s + 60.0);
+    });
+}
+
 /// Hosts that have had no link lately give each other longer to connect, and the longer the larger the job.
 #[test]
 fn a_link_that_died_while_idle_costs_no_more_than_one_in_use() {

@@ -1,4 +1,4 @@
-//! A very large job's client tries a host again, but reads from another holder first.
+//! A client soon gives up a host that does not answer, and reads from another holder.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +20,7 @@ impl Replay for NoReplay {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_late_host_is_tried_again_and_one_that_has_left_delays_no_read() {
+async fn a_host_that_has_left_gives_no_echo_and_delays_no_read() {
     let endpoint = Endpoint::new(Arc::new(InMemory::default()), Secret::generate(), false);
     let peer = |name: &str| Peer { id: name.parse().unwrap(), address: name.into() };
     let file = File::new("j".parse().unwrap(), 1, 1, Kind::Records, vec![7; 100].into());
@@ -40,17 +40,13 @@ async fn a_late_host_is_tried_again_and_one_that_has_left_delays_no_read() {
     };
 
     serve_after("late", 20);
-    assert!(client.among(64).put(&peer("late"), &file).await.is_err());
-    client.among(128).put(&peer("late"), &file).await.unwrap();
+    assert!(!client.echoes(&peer("late")).await);
+    assert!(client.put(&peer("late"), &file).await.is_err());
+    sleep(Duration::from_secs(21)).await;
+    assert!(client.echoes(&peer("late")).await);
+    client.put(&peer("late"), &file).await.unwrap();
 
     let began = Instant::now();
-    client.among(128).fetch(file.id(), &[peer("gone"), peer("late")]).await.unwrap();
+    client.fetch(file.id(), &[peer("gone"), peer("late")]).await.unwrap();
     assert_eq!(began.elapsed().as_secs(), 0);
-
-    serve_after("later", 20);
-    client.among(128).fetch(file.id(), &[peer("gone"), peer("later")]).await.unwrap();
-
-    let began = Instant::now();
-    assert!(client.among(128).put(&peer("gone"), &file).await.is_err());
-    assert_eq!(began.elapsed().as_secs(), 24);
 }

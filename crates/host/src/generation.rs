@@ -305,7 +305,7 @@ pub(super) async fn load(
 async fn deliver(host: &Host, assignment: &Assignment, late: Arc<LateChunks>) -> Result<(), Fault> {
     let platform = host.config.machine.platform;
     let (reader, mut reads) =
-        (&ChunkReader::new(host.files_for(assignment), platform, assignment.job.clone()), Vec::new());
+        (&ChunkReader::new(host.files.clone(), platform, assignment.job.clone()), Vec::new());
     for source @ &Source { index, hash, .. } in assignment.sources.iter().filter(|it| late.contains(it.index))
     {
         let late = late.clone();

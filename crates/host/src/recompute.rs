@@ -16,7 +16,7 @@ use trimtab_engine_native::NativeEngine;
 use trimtab_job::placement::footprint;
 use trimtab_model::Engine;
 use trimtab_net::awake::timeout;
-use trimtab_net::collectives::{Communicator, Mesh, MeshListener};
+use trimtab_net::collectives::{Communicator, MeshListener};
 use trimtab_net::{Connection, ConnectionError};
 use trimtab_protocol::recompute::{Answer, Request};
 use trimtab_protocol::{Fault, MESSAGE_BYTES_MAX};
@@ -24,7 +24,7 @@ use trimtab_train::{Checkpoint, Compute, TrainError, Trainer};
 
 use crate::faults::train_fault;
 use crate::generation::load;
-use crate::job_process::{FromJob, JobConfig, Starter, ToJob};
+use crate::job_process::{FromJob, Starter, ToJob};
 use crate::{Host, data_probe};
 
 /// Nothing says how long the steps may take, but a few sequences of their data must not take this long.
@@ -168,17 +168,13 @@ async fn compute_with(
     request: &Request,
 ) -> Result<blake3::Hash, Fault> {
     let Request { job, saved_step, sources, team, .. } = request;
-    let JobConfig { endpoint, info, .. } = &host.config;
-    let mesh = team.as_ref().map(|team| {
-        let addresses = team.members.iter().map(|member| member.address.to_string()).collect();
-        Mesh::join(endpoint, &host.mesh_listener, team.mesh_id, team.rank, addresses, info.mesh_options())
-    });
+    let mesh = team.as_ref().map(|team| host.join_mesh(team.mesh_id, team.rank, &team.members));
     let loaded = trimtab_train::Resident::default();
     load(host, host.files.clone(), job, sources, &loaded).await?;
     let chunks = loaded.take();
     let before = (*saved_step > 0).then(|| Checkpoint::unguarded(*saved_step, chunks));
     let communicator = |channel| mesh.as_ref().map_or_else(Communicator::solo, |it| it.communicator(channel));
-    let members = team.as_ref().map_or(std::slice::from_ref(&info.peer), |team| &team.members);
+    let members = team.as_ref().map_or(std::slice::from_ref(&host.config.info.peer), |team| &team.members);
     let fault = |error| train_fault(members, error);
     let work = |compute| chunk_hashes(engine, request.clone(), communicator(0), compute, before);
     let hashes = host.train(work).await?.map_err(fault)?;

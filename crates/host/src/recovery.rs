@@ -33,12 +33,13 @@ pub(super) async fn recover<'a>(
         (take_over_memory(host, assignment), Instant::now() + *awaits_repair_for);
     host.lots.lock().forget_shares_up_to(*step);
     let (goes_on, pass) = call_the_roll(host, assignment, communicator).await?;
+    tracing::debug!(target: "recovery", goes_on, "has called the roll");
     let leaving =
         leave_when_told(host, pass.as_ref(), leader.lot.has_notice.clone(), leader.reporter.clone());
     let loading = async {
         let missing = sources.iter().filter(|source| resident.get(source.index).is_none());
-        load(host, host.files_for(assignment).loading(missing), &assignment.job, sources, &resident).await?;
-        tracing::debug!(step, chunks = sources.len(), "loaded the saved step");
+        load(host, host.files.loading(missing), &assignment.job, sources, &resident).await?;
+        tracing::debug!(target: "recovery", step, chunks = sources.len(), "loaded the saved step");
         let mut saver = OptionFuture::from(goes_on.then_some(start_saver)).await;
         if let Some(saver) = saver.as_mut().filter(|_| assignment.logs_gradients) {
             let chunks = sources.iter().filter_map(|it| Some((it.index, resident.get(it.index)?, it.hash)));
@@ -51,6 +52,7 @@ pub(super) async fn recover<'a>(
     };
     let serving = async {
         OptionFuture::from(pass.as_ref().map(Pass::serves)).await;
+        tracing::debug!(target: "recovery", goes_on, "has waited for its pass to serve");
         OptionFuture::from(goes_on.then(|| leader.reporter.report(Report::Serving))).await;
         Ok(())
     };
@@ -69,6 +71,7 @@ pub(super) async fn recover<'a>(
     let called_in = host.winding_up.lock().as_ref().map(WindingUp::call_in);
     OptionFuture::from(called_in).await;
     *host.winding_up.lock() = None;
+    tracing::debug!(target: "recovery", "all hosts are ready");
     let hashes = sources.iter().map(|source| (source.index, source.hash)).collect();
     let saved = (*step > 0).then(|| Checkpoint { step: *step, chunks: resident.take(), hashes });
     Ok((saved.into(), saver))

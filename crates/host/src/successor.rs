@@ -101,7 +101,7 @@ pub(super) async fn run(
         *ready.preparing.lock() = None;
         inheritance
     };
-    let peers = peers_by_rank(&trade, &host.config.info.peer, role.as_ref().map_or(0, |it| it.members.len()));
+    let peers = peers_by_rank(&trade, &host.config.info.peer);
     let communicator = host.join_mesh(trade.mesh_id, trade.rank, &peers).communicator(0);
     communicator.open_links(trade.gives.iter().chain(&trade.takes).map(|it| it.rank));
     let trading = async {
@@ -138,11 +138,10 @@ async fn watch_python(host: &Host, reporter: &Reporter) {
     }
 }
 
-/// The ranks that this host has nothing to do with get its `own` address, which is never dialled. There are as many
-/// as the successor has `hosts` at least, since a mesh's patience depends on its size.
-fn peers_by_rank(trade: &Trade, own: &Peer, hosts: usize) -> Vec<Peer> {
+/// The ranks that this host has nothing to do with get its `own` address, which is never dialled.
+fn peers_by_rank(trade: &Trade, own: &Peer) -> Vec<Peer> {
     let moves = || trade.gives.iter().chain(&trade.takes);
-    let mut peers = vec![own.clone(); hosts.max(1 + moves().map(|it| it.rank).fold(trade.rank, usize::max))];
+    let mut peers = vec![own.clone(); 1 + moves().map(|it| it.rank).fold(trade.rank, usize::max)];
     moves().for_each(|it| peers[it.rank] = it.peer.clone());
     peers
 }

@@ -18,6 +18,7 @@ mod in_memory;
 mod network;
 mod platform;
 mod secret;
+mod timeouts;
 mod traffic;
 mod version;
 
@@ -31,5 +32,6 @@ pub use in_memory::InMemory;
 pub use network::{Listener, Network, Stream, Tcp};
 pub use platform::{Crashed, Platform};
 pub use secret::{BadSecret, Secret};
+pub use timeouts::{Timeouts, patience_among};
 pub use traffic::Traffic;
 pub use version::{PROTOCOL_VERSION, Since};

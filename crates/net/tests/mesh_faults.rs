@@ -178,8 +178,10 @@ async fn only_first_contact_in_a_large_mesh_may_be_slow() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_very_large_mesh_waits_longer_for_a_silent_peer() {
-    for (size, wait) in [(64, 5..9), (128, 25..45)] {
+async fn a_silent_peer_is_waited_for_only_while_it_echoes_in_a_mesh_of_any_size() {
+    for (size, echoes_for, wait) in
+        [(2, 0, 5..9), (128, 0, 5..9), (2, 12, 15..20), (2, 99, 23..27), (128, 99, 23..27)]
+    {
         let (network, names) = (Flawed::default(), Vec::from_iter((0..size).map(|rank| rank.to_string())));
         let hosts =
             Hosts::listening(network.clone(), &Vec::from_iter(names.iter().map(String::as_str))).await;
@@ -188,21 +190,11 @@ async fn a_very_large_mesh_waits_longer_for_a_silent_peer() {
         assert!(count_all(0).await.iter().all(Result::is_ok));
         network.cut.store(true, Relaxed);
         let started = Instant::now();
+        for mesh in &meshes {
+            mesh.ask_for_echoes(move |_| async move { started.elapsed() < seconds(echoes_for) });
+        }
         assert!(count_all(1).await.iter().any(Result::is_err));
-        assert!(wait.contains(&started.elapsed().as_secs()), "{size}: {:?}", started.elapsed());
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_very_large_mesh_waits_as_long_for_a_call_to_a_peer_that_it_knows() {
-    let (network, names) = (Flawed::default(), Vec::from_iter((0..128).map(|rank| rank.to_string())));
-    let hosts = Hosts::listening(network.clone(), &Vec::from_iter(names.iter().map(String::as_str))).await;
-    network.slow_to_connect.store(true, Relaxed);
-    for id in [1, 2] {
-        let meshes = Vec::from_iter((0..128).map(|rank| hosts.join_mesh(id, rank)));
-        assert_eq!(join_all(meshes.iter().map(|mesh| count(mesh.communicator(0)))).await, [Ok(128); 128]);
-        drop(meshes);
-        sleep(seconds(1)).await;
+        assert!(wait.contains(&started.elapsed().as_secs()), "{size}, {echoes_for}: {:?}", started.elapsed());
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use trimtab_checkpoint::files::Peer;
 use trimtab_job::placement::Placement;
 use trimtab_net::awake::timeout;
-use trimtab_net::{Connection, Endpoint, Purpose, Receiver};
+use trimtab_net::{Connection, Endpoint, Purpose, Receiver, Timeouts};
 
 use crate::{Fault, GenerationId, MESSAGE_BYTES_MAX, Order, Report, Role};
 
@@ -76,7 +76,11 @@ pub struct Rosters {
 
 impl Rosters {
     pub fn new(endpoint: Endpoint, heartbeat_timeout: Duration) -> Self {
-        Self { known: Default::default(), endpoint, patience: heartbeat_timeout * 3 / 4 }
+        Self {
+            known: Default::default(),
+            endpoint,
+            patience: Timeouts { heartbeat: heartbeat_timeout }.call(),
+        }
     }
 
     /// Serves a connection that was made for [`Purpose::Roster`].

@@ -93,3 +93,5 @@
 | [Silent links](silent-links-at-a-steps-turn.md) | On 128 machines, sound links seemed cut at every step's turn, and no step was saved. |
 | [A generation that gave up](a-lot-of-a-generation-that-gave-up.md) | A job waited 60 s for the lot of a trainer that had been dropped. |
 | [Breaches](a-breach-cost-a-day.md) | One breach of the memory limit cost a day of the slowest plan, and two failed the job. |
+| [G33, G58](g58-a-longer-timeout-in-place-of-a-fix.md) | A dead link held up 128 hosts for over 30 s, since a longer timeout stood in place of a fix. |
+| [MA1, MA2](ma1-a-narrow-link-on-whole-layers.md) | A narrow link and a slow disk were left out late, and faults were dated late. |

@@ -22,3 +22,4 @@
 | [four-thousand-hosts](four-thousand-hosts.md) | What grew with the square of the hosts on the leader, and what replaced it. |
 | [sweeps](sweeps.md) | A sweep is a section of its jobs' files, and the leader cancels those that diverge or fall 15% behind. |
 | [time-spent-awake](time-spent-awake.md) | A process that has stood still blames nobody for that time. |
+| [serving-again-on-128-machines](serving-again-on-128-machines.md) | Where the time after a fault goes on 128 machines, and what the shorter timeouts did there. |

@@ -101,6 +101,13 @@ impl Links {
         }
     }
 
+    /// The open connections of these pairs (from, to) carry nothing for a while. New ones work.
+    pub fn starve(&self, pairs: &[(Node, Node)], for_ms: u64) {
+        for pipe in self.pipes().iter().filter(|pipe| pairs.contains(&pipe.lock().ends())) {
+            pipe.lock().starved_until_ms = self.world.now_ms() + for_ms;
+        }
+    }
+
     /// Drops a dead process and closes its connections, oldest first. Left to tokio, the order would depend on
     /// the ids of its tasks, and so on whatever else this program has run.
     pub fn bury(&self, node: Node, process: impl Sized) {
@@ -205,7 +212,8 @@ impl Links {
         if pipe.was_reset || pipe.from.death() == Some(Death::PowerLost) {
             return;
         }
-        if self.is_cut(from, to) || (pipe.abandoned && self.is_cut(to, from)) {
+        let is_starved = self.world.now_ms() < pipe.starved_until_ms;
+        if is_starved || self.is_cut(from, to) || (pipe.abandoned && self.is_cut(to, from)) {
             return self.transmit(shared, &mut pipe, RETRANSMIT_MS);
         }
         if pipe.abandoned {
@@ -246,6 +254,7 @@ struct Pipe {
     /// Those that an ailing link has kept, and that the next delivery brings.
     held_bytes: Option<usize>,
     delivery_due: bool,
+    starved_until_ms: u64,
     /// Whether all its bytes are sent even after the writer has gone.
     lingers: bool,
     end_sent: bool,
@@ -267,6 +276,7 @@ impl Pipe {
             arrived_bytes: 0,
             held_bytes: None,
             delivery_due: false,
+            starved_until_ms: 0,
             lingers: true,
             end_sent: false,
             end_arrived: false,

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use trimtab_net::awake::{Stopwatch, timeout};
+use trimtab_net::awake::timeout;
 use trimtab_net::collectives::Communicator;
-use trimtab_net::{Activity, Endpoint, Purpose, Receiver, Sender};
+use trimtab_net::{Activity, Endpoint, Purpose, Receiver, Sender, Timeouts};
 
 use super::{
     BlobStore, BlobStoreError, DiskLimit, DiskListing, Extent, File, FileId, KnownFiles, Source,
@@ -29,7 +29,7 @@ use super::{
 use crate::{HostId, JobId};
 
 /// A peer that sends nothing for this long is unreachable. A busy peer sends a keepalive every second.
-const PEER_TIMEOUT: Duration = Duration::from_secs(6);
+const PEER_TIMEOUT: Duration = Timeouts::DEFAULT.silence();
 /// While a request's connection carries nothing for this long, another asks for echoes. A busy peer is never so quiet.
 const ECHO_AFTER: Duration = Duration::from_millis(1500);
 /// A peer lives if an echo has come within this time.
@@ -38,7 +38,6 @@ const HEARD_WITHIN: Duration = Duration::from_secs(5);
 static ECHO: [u8; 1500] = [0; _];
 /// A request that stalls so many times in a row is not just unlucky.
 const REPEATS_MAX: usize = 8;
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// The limit on a message covers the request as well as its file.
 const REQUEST_BYTES_MAX: usize = 4 << 10;
 const IDLE_LINKS_PER_PEER: usize = 4;
@@ -100,8 +99,6 @@ pub struct FileClient {
     endpoint: Endpoint,
     own: Option<BlobStore>,
     limit: Option<DiskLimit>,
-    /// See [`PEER_TIMEOUT`].
-    patience: Duration,
     load: Option<Arc<Load>>,
     pub(super) claim: Arc<Claim>,
     gives_way_to: Option<Communicator>,
@@ -122,7 +119,6 @@ impl FileClient {
             endpoint,
             own,
             limit: None,
-            patience: PEER_TIMEOUT,
             gives_way_to: None,
             idle,
             hedging,
@@ -162,12 +158,6 @@ impl FileClient {
     /// The same client, but a disk refuses what it stores if that would take the file's job past `limit`.
     pub fn within(&self, limit: DiskLimit) -> Self {
         Self { limit: Some(limit), ..self.clone() }
-    }
-
-    /// The same client, for a job on so many `hosts`, whose files share the links with its steps. If they are very many, it waits
-    /// longer for a silent peer, and tries a failed request again for as long as it has gained by that.
-    pub fn among(&self, hosts: usize) -> Self {
-        Self { patience: trimtab_net::collectives::patience_among(hosts, PEER_TIMEOUT), ..self.clone() }
     }
 
     /// The same client, but it sends slowly while the messages of `mesh` wait for the network.
@@ -212,9 +202,8 @@ impl FileClient {
         hash: Hash,
         holders: &[Peer],
     ) -> Result<Bytes, FileError> {
-        let range = &range;
-        let read = |client: Self, peer| async move { client.read_from(peer, id, range.clone(), hash).await };
-        self.read_from_any(holders, range.end.saturating_sub(range.start), read).await
+        let read = |peer| self.read_from(peer, id, range.clone(), hash);
+        self.hedging.first_good(holders, range.end.saturating_sub(range.start), read).await
     }
 
     /// Reads an extent from the first of its holders that has it intact.
@@ -238,30 +227,26 @@ impl FileClient {
         if source.log.is_empty() {
             return self.fetch_extent(&source.snapshot).await;
         }
-        let replay = |client: Self, peer| async move {
+        let replay = |peer| async move {
             let request = Request::ReadReplayed(source.clone().nearest_first(peer));
-            let (_, bytes) = client.call(peer, request, job.clone()).await?;
+            let (_, bytes) = self.call(peer, request, job.clone()).await?;
             let is_right = large::hash(&bytes).await == source.hash;
             is_right.then_some(bytes).ok_or_else(|| refused_by(peer)(BlobStoreError::Damaged))
         };
         let bytes = source.extents().map(|extent| extent.range.end.saturating_sub(extent.range.start)).sum();
-        self.read_from_any(&source.snapshot.holders, bytes, replay).await
+        self.hedging.first_good(&source.snapshot.holders, bytes, replay).await
     }
 
-    /// A holder that has left must not keep it from another, so it waits longer than usual only once all have failed.
-    async fn read_from_any<'a, Read: Future<Output = Result<Bytes, FileError>>>(
-        &self,
-        holders: &'a [Peer],
-        bytes: u64,
-        read: impl Fn(Self, &'a Peer) -> Read,
-    ) -> Result<Bytes, FileError> {
-        let hasty = Self { patience: PEER_TIMEOUT, ..self.clone() };
-        match self.hedging.first_good(holders, bytes, |peer| read(hasty.clone(), peer)).await {
-            Err(FileError::Unreachable(..)) if self.patience > PEER_TIMEOUT => {
-                self.hedging.first_good(holders, bytes, |peer| read(self.clone(), peer)).await
-            }
-            outcome => outcome,
-        }
+    /// Whether `peer` soon answers on a new connection, in full packets both ways.
+    pub async fn echoes(&self, peer: &Peer) -> bool {
+        // An echo is no progress of anything that this client's owner waits for.
+        let client = Self { activity: Arc::default(), idle: Arc::default(), ..self.clone() };
+        let (message, payload) = ((peer.id.clone(), None, Request::Echo), Bytes::from_static(&ECHO));
+        let count = AtomicU64::default();
+        matches!(
+            timeout(HEARD_WITHIN, client.attempt(peer, &message, &payload, &Progress::new(&count))).await,
+            Ok(Ok(_))
+        )
     }
 
     /// Has `peer` reread a file from its disk.
@@ -441,29 +426,9 @@ impl FileClient {
         peer: &Peer,
         request: Request,
         payload: Bytes,
-        progress: &AtomicU64,
-    ) -> Result<(Reply, Bytes), FileError> {
-        let (message, retried_for) = ((peer.id.clone(), self.limit, request), self.patience - PEER_TIMEOUT);
-        let mut outcome = self.repeat_if_stalled(peer, &message, &payload, progress).await;
-        let mut retrying = Stopwatch::for_limit(retried_for);
-        while let Err(error @ FileError::Unreachable(..)) = &outcome
-            && retrying.elapsed() < retried_for
-        {
-            tracing::info!("asking again, since {error}");
-            retrying.time(sleep(RETRY_PAUSE)).await;
-            outcome = retrying.time(self.repeat_if_stalled(peer, &message, &payload, progress)).await;
-        }
-        outcome
-    }
-
-    async fn repeat_if_stalled(
-        &self,
-        peer: &Peer,
-        message: &Envelope,
-        payload: &Bytes,
         count: &AtomicU64,
     ) -> Result<(Reply, Bytes), FileError> {
-        let mut repeats = 0;
+        let (message, payload, mut repeats) = (&(peer.id.clone(), self.limit, request), &payload, 0);
         loop {
             let (began_at, progress) = (Instant::now(), &Progress::new(count));
             let outcome = tokio::select! {
@@ -488,15 +453,7 @@ impl FileClient {
         loop {
             let before = moved_bytes();
             sleep(ECHO_AFTER).await;
-            if moved_bytes() != before {
-                continue;
-            }
-            // An echo is no progress of anything that this client's owner waits for.
-            let (client, count) = (Self { activity: Arc::default(), ..self.clone() }, AtomicU64::default());
-            let (message, payload) = ((peer.id.clone(), None, Request::Echo), Bytes::from_static(&ECHO));
-            if let Ok(Ok(_)) =
-                timeout(HEARD_WITHIN, client.attempt(peer, &message, &payload, &Progress::new(&count))).await
-            {
+            if moved_bytes() == before && self.echoes(peer).await {
                 *of_request.echoed_at.lock() = Some(Instant::now());
             }
         }
@@ -521,8 +478,8 @@ impl FileClient {
                 self.keep_idle(peer, link);
                 return Err(unreachable("its release sends no echoes".into()));
             }
-            link.sender.set_timeout(Some(self.patience));
-            link.receiver.set_timeout(Some(self.patience));
+            link.sender.set_timeout(Some(PEER_TIMEOUT));
+            link.receiver.set_timeout(Some(PEER_TIMEOUT));
             link.receiver.report_to(self.activity.clone());
             let asked_at = Instant::now();
             *progress.moved_bytes.lock() = link.sender.moved_bytes();
@@ -540,7 +497,7 @@ impl FileClient {
                     self.idle.lock().by_peer.remove(peer);
                     // If a reused connection fails at once, the peer has probably restarted, so a new
                     // connection is tried.
-                    if !reused || asked_at.elapsed() >= self.patience {
+                    if !reused || asked_at.elapsed() >= PEER_TIMEOUT {
                         return Err(unreachable(why));
                     }
                 }
@@ -549,7 +506,7 @@ impl FileClient {
     }
 
     async fn dial(&self, peer: &Peer) -> Result<Link, String> {
-        let dialled = timeout(self.patience, self.endpoint.dial(&peer.address, Purpose::Files)).await;
+        let dialled = timeout(PEER_TIMEOUT, self.endpoint.dial(&peer.address, Purpose::Files)).await;
         let connection = dialled.map_err(|_| "no answer".to_owned())?.map_err(|error| error.to_string())?;
         let (sender, receiver) = connection.split();
         Ok(Link { sender, receiver, used_at: Instant::now() })

@@ -11,6 +11,7 @@ fn look(commits: u32, usual_s: Option<f64>) -> Look {
         is_usual_tentative: false,
         hosts_without: 8,
         stands_still: false,
+        will_wait_for_narrow_links: false,
         usual_disk_spell_s: 0.0,
         save_s: 0.0,
         congestion_s: 0.0,
@@ -261,4 +262,27 @@ fn a_link_that_fails_is_blamed_on_the_end_whose_round_trips_have_just_become_slo
         suspects.values_mut().for_each(Suspect::note_failed_links);
         assert_eq!(explain_silence(&mut suspects, &[&"healthy", &"lossy"]), is_severe);
     }
+}
+
+/// The look at which a host with a severe symptom of one `part` goes, if the job stands still from `still_from` on.
+fn goes_at(part: Part, still_from: u32, will_wait_for_narrow_links: bool) -> Option<u32> {
+    let mut suspects = BTreeMap::new();
+    (1..=200).find(|&number| {
+        let symptom = Symptom { part, is_severe: true, excess: None, why: String::new() };
+        let stands_still = number >= still_from;
+        let look = Look { stands_still, will_wait_for_narrow_links, save_s: 15.0, ..look(0, Some(200.0)) };
+        charge(&mut suspects, [("host", vec![symptom])].into_iter(), &look);
+        suspects["host"].has_cost_severely(14.0)
+    })
+}
+
+#[test]
+fn a_disk_has_had_the_time_of_a_save_while_the_next_step_was_computed() {
+    assert_eq!([1, 41].map(|still_from| goes_at(Part::Disk, still_from, false)), [Some(16), Some(49)]);
+}
+
+#[test]
+fn a_narrow_link_goes_before_the_job_has_to_wait_for_its_sums() {
+    assert_eq!([true, false].map(|will_wait| goes_at(Part::Link, 41, will_wait)), [Some(9), Some(49)]);
+    assert_eq!(goes_at(Part::Processor, 41, true), Some(49));
 }

@@ -15,7 +15,8 @@ use tokio_util::task::AbortOnDropHandle;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{BlobStore, JobWrites};
 use trimtab_job::Job;
-use trimtab_net::collectives::{MeshListener, patience_among};
+use trimtab_net::collectives::MeshListener;
+use trimtab_net::patience_among;
 use trimtab_protocol::vitals::PROCESS_IS_FROZEN;
 use trimtab_protocol::{
     Assignment, BEATS_PER_TIMEOUT, Fault, GenerationId, Order, Preparation, Report, Role,

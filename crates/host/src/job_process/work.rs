@@ -18,7 +18,7 @@ use trimtab_checkpoint::files::{BlobStore, FileClient, Peer};
 use trimtab_checkpoint::sabotage::{Bug, planted};
 use trimtab_net::collectives::{Mesh, MeshListener};
 use trimtab_protocol::{
-    Assignment, BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order, Report, Role,
+    BEATS_PER_TIMEOUT, CommitAck, Fault, GenerationId, OUTBOX_MESSAGES, Order, Report, Role,
 };
 use trimtab_train::{Compute, Lots, Notices, Resident};
 
@@ -51,14 +51,17 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub fn files_for(&self, assignment: &Assignment) -> FileClient {
-        self.files.among(assignment.members.len())
-    }
-
     pub fn join_mesh(&self, id: u128, rank: usize, members: &[Peer]) -> Mesh {
         let (JobConfig { endpoint, info, .. }, addresses) =
             (&self.config, members.iter().map(|it| it.address.to_string()));
-        Mesh::join(endpoint, &self.mesh_listener, id, rank, addresses.collect(), info.mesh_options())
+        let mesh =
+            Mesh::join(endpoint, &self.mesh_listener, id, rank, addresses.collect(), info.mesh_options());
+        let (files, members) = (self.files.clone(), members.to_vec());
+        mesh.ask_for_echoes(move |rank| {
+            let (files, peer) = (files.clone(), members[rank].clone());
+            async move { files.echoes(&peer).await }
+        });
+        mesh
     }
 
     /// Its doubts stay, since a leader may die before all hosts have its order, and the next one would let the others keep their work.

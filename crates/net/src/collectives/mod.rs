@@ -20,7 +20,5 @@ mod packing;
 mod tree;
 
 pub use communicator::Communicator;
-pub use mesh::{
-    Mesh, MeshError, MeshErrorKind, MeshListener, MeshOptions, Priority, Registration, Tag, patience_among,
-};
+pub use mesh::{Mesh, MeshError, MeshErrorKind, MeshListener, MeshOptions, Priority, Registration, Tag};
 pub use packing::{add_packed, pack};

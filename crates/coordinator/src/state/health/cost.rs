@@ -4,7 +4,7 @@
 //! - Time counts against a host only while it has a symptom, and only beyond what the job would take without it.
 //! - Leaving hosts out costs about as much as was lost before it, so a fault that ends by itself costs at most about twice
 //!   what it had to. But however long its steps, a job stands still for a severe symptom only for seconds,
-//!   unless that is a disk's, and the other disks are as slow or it may just be writing gigabytes, or a link's in a very large job.
+//!   unless that is a disk's, and the other disks are as slow or it may just be writing gigabytes, or a link's that may be full.
 //! - A mild symptom with which the job has kept its pace does not explain why it is slower later.
 //! - Nor does any mild symptom explain the time that is lost while most disks are much slower than usual.
 
@@ -75,6 +75,11 @@ impl Suspect {
         self.choked_looks >= CHOKED_LOOKS_MIN
     }
 
+    /// For how long it has had a severe symptom.
+    pub fn severe_s(&self) -> f64 {
+        self.severe_s
+    }
+
     /// Whether its process has just been stopped for most of the time.
     pub fn stops_severely(&self) -> bool {
         self.looks_missed == 0 && self.symptoms.iter().any(|it| it.part == Part::Process && it.is_severe)
@@ -113,7 +118,8 @@ impl Suspect {
         let step_s = self.earlier.map_or(0.0, |time| time.step_s);
         let standstill_max_s = restart_s.max(STANDSTILL_STEPS_MAX * step_s).min(STANDSTILL_MAX_S);
         self.severe_loss_s() > restart_s.max(step_s)
-            || self.standstill_s > standstill_max_s.max(self.standstill_excused_s).max(self.saving_s)
+            || self.standstill_s > standstill_max_s.max(self.standstill_excused_s)
+                && self.severe_s > self.saving_s
     }
 
     fn severe_loss_s(&self) -> f64 {
@@ -166,11 +172,13 @@ pub(super) struct Look {
     pub hosts_without: usize,
     /// Whether all hosts have loaded, and most have had nothing to compute.
     pub stands_still: bool,
+    /// Whether its hosts compute around a narrow link only until they need its sums, and such a link can be told from a full one.
+    pub will_wait_for_narrow_links: bool,
     /// The longest time for which the median host's disk has lately been busy without a break.
     pub usual_disk_spell_s: f64,
     /// How long a sound disk may be busy with its part of one save, while all others have finished theirs.
     pub save_s: f64,
-    /// How long a sound link may be choked because very many hosts send to it at once.
+    /// How long a sound link may be choked because very many hosts send to it at once, unless full links are excused already.
     pub congestion_s: f64,
     /// Whether most disks have become much slower since the `usual` time was measured.
     pub have_all_slowed: bool,
@@ -290,7 +298,9 @@ pub(super) fn charge<Host: Ord>(
         });
         let is_severe = symptoms.iter().any(|symptom| symptom.is_severe);
         suspect.severe_s = (suspect.severe_s + if is_severe { 1.0 } else { -1.0 } * look.elapsed_s).max(0.0);
-        let stood_s = if is_severe && look.stands_still { look.elapsed_s } else { 0.0 };
+        let is_narrow = symptoms.iter().any(|symptom| symptom.is_severe && symptom.part == Part::Link);
+        let stands_still = look.stands_still || is_narrow && look.will_wait_for_narrow_links;
+        let stood_s = if is_severe && stands_still { look.elapsed_s } else { 0.0 };
         suspect.standstill_s = (suspect.standstill_s + stood_s).min(suspect.severe_s);
         let is_only_its_disk =
             symptoms.iter().all(|symptom| symptom.part == Part::Disk || !symptom.is_severe);

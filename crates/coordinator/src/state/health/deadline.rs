@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use trimtab_checkpoint::HostId;
-use trimtab_net::collectives::patience_among;
+use trimtab_net::patience_among;
 use trimtab_protocol::vitals::PYTHON_IS_BLOCKED;
 
 use crate::cause::name_some;

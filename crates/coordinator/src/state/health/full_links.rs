@@ -33,6 +33,13 @@ pub(super) struct Capacity {
     next_test_at: Option<Instant>,
 }
 
+impl Capacity {
+    /// Whether a test has shown it, so that full links are excused.
+    pub fn is_known(&self) -> bool {
+        self.bytes_per_s.is_some()
+    }
+}
+
 /// Whether a link that carries so much is full, if a sound one has carried `tested_bytes_per_s`.
 pub(crate) fn is_full(bytes_per_s: f64, tested_bytes_per_s: f64) -> bool {
     bytes_per_s >= FULL_BYTES_PER_S_MIN.max(tested_bytes_per_s / LINK_SLOWER_MIN)

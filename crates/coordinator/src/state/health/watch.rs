@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::{SaveConfig, StepRecord};
-use trimtab_net::collectives::patience_among;
+use trimtab_net::patience_among;
 use trimtab_protocol::vitals::{VITALS_EVERY, Vitals};
 use trimtab_protocol::{Fault, Report};
 
@@ -20,7 +20,7 @@ use crate::state::health::cost::{self, Harmless, Look, Suspect};
 use crate::state::health::deadline::{self, Patience, Stall, Waiting};
 use crate::state::health::pace::{Pace, StepTime};
 use crate::state::health::progress::{self, Computing};
-use crate::state::health::symptoms::{self, Part, Reading, SlowAlike};
+use crate::state::health::symptoms::{self, Part, Reading, SlowAlike, Symptom};
 use crate::state::health::vitals::Work;
 use crate::state::health::{full_links, loading, outside_holders, spare_disks, speeds, two_machines};
 use crate::state::jobs::suitability::{can_do_without, spare_trainers};
@@ -41,7 +41,7 @@ const SECOND_STOP_MIN: Duration = Duration::from_secs(2);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(30);
 /// A first step that has waited for its links for this share of its time is not merely long.
 const TRICKLES_FROM_SHARE: f64 = 0.75;
-/// A link may be severely slow for as long as it could be silent, which is what the size of its job adds to this.
+/// Until a full link can be told from a narrow one, it may be severely slow for what the size of its job adds to this.
 const CONGESTION_UNIT: Duration = Duration::from_secs(8);
 const INHERITED_RUNS: usize = 12;
 
@@ -117,6 +117,12 @@ impl JobHealth {
     /// only after a timeout, so this is nearer to when it struck.
     pub fn served_until(&self) -> Option<Instant> {
         self.work.iter().map(|work| work.worked_at).min().flatten().max(self.served_at)
+    }
+
+    /// When a fault struck that has shown for so long. Hosts may have computed around it meanwhile, but have saved no step.
+    pub fn date_of_fault(&self, now: Instant, shown_for: Duration) -> Instant {
+        let shown_since = now.checked_sub(shown_for).max(self.served_at);
+        self.served_until().into_iter().chain(shown_since).min().unwrap_or(now)
     }
 
     /// Whether none of its hosts has computed or written for so long. A host that has stopped reporting does not become idle.
@@ -357,10 +363,14 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
     }
     let health = &state.jobs[job].live.health;
     let is_in_bubble = progress::is_filling_or_draining(&health.work);
+    let knows_capacity = health.capacity.is_known();
+    let will_wait_for_narrow_links = knows_capacity && state.jobs[job].live.steward.is_some();
     found.retain(|&rank, symptoms| {
         let id = &health.members[rank].0;
         let sends_repairs = state.hosts.get(id).is_some_and(|host| Some(now) < host.sends_repairs_until);
-        symptoms.retain(|symptom| !(sends_repairs || is_in_bubble) || symptom.part != Part::Link);
+        let is_excused =
+            |link: &Symptom| sends_repairs || is_in_bubble && !(link.is_severe && will_wait_for_narrow_links);
+        symptoms.retain(|symptom| symptom.part != Part::Link || !is_excused(symptom));
         symptoms.retain(|symptom| !takes_up_its_state(&state.jobs[job], id, symptom.part, now));
         !symptoms.is_empty() && !health.tolerates(now, id)
     });
@@ -374,6 +384,7 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
         &mut state.job(job).live.health;
     pace.note_conditions(now, symptoms::Conditions::of(&readings));
     let usual_s = pace.usual_s(members.len());
+    let congestion = patience_among(members.len(), CONGESTION_UNIT) - CONGESTION_UNIT;
     let look = Look {
         elapsed_s,
         commits: std::mem::take(commits_since_look),
@@ -383,9 +394,10 @@ fn charge_suspects(state: &mut State, job: &JobId, now: Instant, elapsed_s: f64)
         stands_still: !is_in_bubble
             && work.iter().all(|work| work.has_begun)
             && 2 * work.iter().filter(|work| work.is_waiting(now)).count() >= work.len(),
+        will_wait_for_narrow_links,
         usual_disk_spell_s,
         save_s,
-        congestion_s: (patience_among(members.len(), CONGESTION_UNIT) - CONGESTION_UNIT).as_secs_f64(),
+        congestion_s: if knows_capacity { 0.0 } else { congestion.as_secs_f64() },
         have_all_slowed: pace.have_all_slowed(now),
     };
     harmless.excuse(&mut found, suspects, &look);
@@ -501,7 +513,13 @@ pub(super) fn open_case(state: &mut State, case: Case, now: Instant) {
     case.open(state);
     let cause = format!("host {} was left out, because {}", case.hosts[0], case.why);
     let live = &mut state.job(&case.job).live;
-    let began_at = live.health.served_until().unwrap_or(now);
+    let severe_s = case
+        .hosts
+        .iter()
+        .filter_map(|id| live.health.suspects.get(id))
+        .map(Suspect::severe_s)
+        .fold(0.0, f64::max);
+    let began_at = live.health.date_of_fault(now, Duration::from_secs_f64(severe_s));
     live.note_fault(cause, began_at);
     // A hand-over waits for half a step on average, which must cost less than a restart.
     let keeps_running = |id| live.health.suspects.get(id).is_some_and(Suspect::lets_steps_be_saved);

@@ -13,7 +13,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trimtab_checkpoint::JobId;
 use trimtab_job::StepRecord;
-use trimtab_protocol::GenerationId;
+use trimtab_net::Timeouts;
+use trimtab_protocol::{Fault, GenerationId};
 
 use crate::record::Recovery;
 use crate::state::jobs::generation::Ending;
@@ -72,11 +73,18 @@ impl Live {
 /// A leader has several events a second. After a gap of this length its hosts may have left it.
 pub(crate) const STANDSTILL_MIN: Duration = Duration::from_secs(3);
 
-/// When the fault behind `ending` struck, as far as the leader can tell. For a lost host that is its last heartbeat.
+/// When the fault behind `ending` struck, as far as the leader can tell. For a lost host that is its last heartbeat, and for
+/// a dead link the start of its silence.
 pub(super) fn began_at(state: &State, job: &JobId, ending: &Ending) -> Instant {
     let known = match ending {
         Ending::Lost(hosts) => hosts.iter().filter_map(|id| state.hosts.get(id)?.lost_at).min(),
-        Ending::Faults(_) | Ending::Deadlock(_) => state.jobs[job].live.health.served_until(),
+        Ending::Faults(faults) => {
+            let cut = faults.iter().filter(|(_, fault)| matches!(fault, Fault::Cut(_)));
+            let heartbeat = cut.filter_map(|(id, _)| Some(state.session(id)?.info.heartbeat_timeout)).max();
+            let silence = heartbeat.map_or(Duration::ZERO, |heartbeat| Timeouts { heartbeat }.silence());
+            Some(state.jobs[job].live.health.date_of_fault(Instant::now(), silence))
+        }
+        Ending::Deadlock(_) => state.jobs[job].live.health.served_until(),
         _ => None,
     };
     known.unwrap_or_else(Instant::now)

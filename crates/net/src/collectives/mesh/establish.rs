@@ -15,14 +15,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
+use super::MeshErrorKind;
 use super::acquaintances::Acquaintances;
-use super::{MeshErrorKind, MeshOptions, patience_among};
 use crate::awake::timeout;
-use crate::{Connection, Endpoint, Purpose, Receiver, Sender};
+use crate::{Connection, Endpoint, Purpose, Receiver, Sender, Timeouts};
 
 /// A member's calls in progress; this keeps the start of a large mesh from being a storm.
 const CALLS_MAX: usize = 32;
-/// First contact may take one more `heartbeat_timeout` for each this many members, up to the most.
+/// First contact may take one more time of silence for each this many members, up to the most.
 const MEMBERS_PER_EXTRA_TIMEOUT: u32 = 64;
 const EXTRA_TIMEOUTS_MAX: u32 = 9;
 const RETRY_FIRST: Duration = Duration::from_millis(25);
@@ -35,7 +35,7 @@ pub(super) struct Caller {
     id: u128,
     rank: usize,
     addresses: Vec<String>,
-    options: MeshOptions,
+    timeouts: Timeouts,
     calls: Semaphore,
     acquaintances: Acquaintances,
     /// The peers whose links have been up.
@@ -49,10 +49,10 @@ impl Caller {
         id: u128,
         rank: usize,
         addresses: Vec<String>,
-        options: MeshOptions,
+        timeouts: Timeouts,
     ) -> Self {
         let (calls, linked) = (Semaphore::new(CALLS_MAX), Mutex::default());
-        Self { endpoint, id, rank, addresses, options, calls, acquaintances, linked }
+        Self { endpoint, id, rank, addresses, timeouts, calls, acquaintances, linked }
     }
 
     /// `incoming` yields the peer's connection if it is the peer's turn to dial.
@@ -78,7 +78,7 @@ impl Caller {
         tokio::select! {
             biased;
             halves = welcome => halves.inspect(|_| self.linked.lock().push(peer)).ok_or(MeshErrorKind::Closed),
-            _ = timeout(self.options.join_timeout + grace, self.knock_while_answered(peer, grace)) => {
+            _ = timeout(self.timeouts.join() + grace, self.knock_while_answered(peer, grace)) => {
                 Err(MeshErrorKind::Unreachable)
             }
         }
@@ -86,13 +86,11 @@ impl Caller {
 
     /// The extra time that `peer` has to answer.
     fn grace(&self, peer: usize) -> Duration {
-        let (heartbeat_timeout, size) = (self.options.heartbeat_timeout, self.addresses.len() as u32);
-        let for_congestion = patience_among(self.addresses.len(), heartbeat_timeout) - heartbeat_timeout;
         if self.acquaintances.knows(&self.addresses[peer]) {
-            return for_congestion;
+            return Duration::ZERO;
         }
-        (heartbeat_timeout * size / MEMBERS_PER_EXTRA_TIMEOUT)
-            .clamp(for_congestion, heartbeat_timeout * EXTRA_TIMEOUTS_MAX)
+        let (silence, size) = (self.timeouts.silence(), self.addresses.len() as u32);
+        (silence * size / MEMBERS_PER_EXTRA_TIMEOUT).min(silence * EXTRA_TIMEOUTS_MAX)
     }
 
     async fn knock_while_answered(&self, peer: usize, grace: Duration) {
@@ -104,7 +102,7 @@ impl Caller {
         }
     }
 
-    /// Dials until it works, for at most `heartbeat_timeout` and `grace`.
+    /// Dials until it works, for at most the time of a silence and `grace`.
     async fn call(&self, peer: usize, knock: bool, grace: Duration) -> Result<Connection, MeshErrorKind> {
         let _permit = self.calls.acquire().await.expect("the semaphore is never closed");
         let (address, purpose) =
@@ -120,9 +118,7 @@ impl Caller {
                 pause = RETRY_MAX.min(pause * 2);
             }
         };
-        timeout(self.options.heartbeat_timeout + grace, attempts)
-            .await
-            .map_err(|_| MeshErrorKind::Unreachable)
+        timeout(self.timeouts.silence() + grace, attempts).await.map_err(|_| MeshErrorKind::Unreachable)
     }
 }
 

@@ -1,13 +1,16 @@
 //! The state that a member's communicators share with its I/O tasks. A link is made once and never replaced.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce, watch};
 
 use super::uplink::Uplink;
 use super::{Link, MeshError, MeshErrorKind, MeshOptions};
+
+type Echo = Box<dyn Fn(usize) -> BoxFuture<'static, bool> + Send + Sync>;
 
 pub(crate) struct Member {
     pub rank: usize,
@@ -16,6 +19,8 @@ pub(crate) struct Member {
     /// Holds the messages that the member sends to itself. It has no connection.
     loopback: Arc<Link>,
     pub uplink: Uplink,
+    /// See [`Mesh::ask_for_echoes`](super::Mesh::ask_for_echoes).
+    pub(super) echo: OnceLock<Echo>,
     state: Mutex<State>,
     /// The first thing that went wrong. It is set while `state` is locked.
     pub failure: SetOnce<MeshError>,
@@ -57,6 +62,7 @@ impl Member {
             options,
             loopback: Arc::new(Link::new(rank, u64::MAX)),
             uplink: Uplink::default(),
+            echo: OnceLock::new(),
             state: Mutex::default(),
             failure: SetOnce::new(),
             broken: watch::Sender::default(),
@@ -159,7 +165,7 @@ impl Member {
             }
         };
         // A peer that does not answer has failed, and needs nothing from us.
-        let _ = tokio::time::timeout(self.options.heartbeat_timeout, all_ended).await;
+        let _ = tokio::time::timeout(self.options.timeouts.silence(), all_ended).await;
     }
 
     pub fn links(&self) -> Vec<Arc<Link>> {

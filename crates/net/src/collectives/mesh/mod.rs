@@ -35,37 +35,23 @@ pub use listener::{MeshListener, Registration};
 pub(crate) use member::{Breach, Member};
 pub use outbox::Priority;
 
-use crate::{Endpoint, InMemory, Secret};
+use crate::{Endpoint, InMemory, Secret, Timeouts};
 
 use crate::collectives::{Communicator, tree};
 
 /// A member's settings. All the members of a mesh must have the same timeouts.
 #[derive(Clone, Copy, Debug)]
 pub struct MeshOptions {
-    /// A peer that is waited for, and sends no byte for this long though pinged, is [`MeshErrorKind::Silent`].
-    /// A mesh of over 64 members allows more, up to five times as long from 128 on.
-    pub heartbeat_timeout: Duration,
-    /// How long to wait for a peer whose process answers but has not joined the mesh yet.
-    pub join_timeout: Duration,
+    /// A peer that is waited for, and sends no byte though pinged, is [`MeshErrorKind::Silent`] after their
+    /// [silence](Timeouts::silence), or later if it [echoes](Mesh::ask_for_echoes).
+    pub timeouts: Timeouts,
     /// A peer that sends more than this before it is asked for is an [`MeshErrorKind::Overrun`].
     pub unrequested_bytes_max: u64,
 }
 
-/// What a `timeout` for silence becomes among so many `members`. When all of them send to one at once, a sound connection can
-/// get no byte through for many seconds. See `journal/bugs/scheduling/silent-links-at-a-steps-turn.md`.
-pub fn patience_among(members: usize, timeout: Duration) -> Duration {
-    let [longer_from, longest_from, most_times] = [64, 128, 5];
-    let beyond = u32::try_from(members).unwrap_or(u32::MAX).clamp(longer_from, longest_from) - longer_from;
-    timeout + timeout * beyond * (most_times - 1) / (longest_from - longer_from)
-}
-
 impl Default for MeshOptions {
     fn default() -> Self {
-        Self {
-            heartbeat_timeout: Duration::from_secs(6),
-            join_timeout: Duration::from_secs(30),
-            unrequested_bytes_max: 128 << 20,
-        }
+        Self { timeouts: Timeouts::DEFAULT, unrequested_bytes_max: 128 << 20 }
     }
 }
 
@@ -117,16 +103,14 @@ impl Mesh {
         options: MeshOptions,
     ) -> Self {
         assert!(rank < addresses.len(), "rank {rank} is outside a mesh of {}", addresses.len());
-        let heartbeat_timeout = patience_among(addresses.len(), options.heartbeat_timeout);
-        let member =
-            Arc::new(Member::new(rank, addresses.len(), MeshOptions { heartbeat_timeout, ..options }));
+        let member = Arc::new(Member::new(rank, addresses.len(), options));
         let caller = establish::Caller::new(
             endpoint.clone(),
             mesh_listener.acquaintances.clone(),
             id,
             rank,
             addresses,
-            options,
+            options.timeouts,
         );
         let task = tokio::spawn(supervisor::run(member.clone(), caller, mesh_listener.register(id, rank)));
         Self { member, supervisor: Arc::new(AbortOnDropHandle::new(task)) }
@@ -137,9 +121,8 @@ impl Mesh {
         let endpoint = Endpoint::new(Arc::new(InMemory::default()), Secret::generate(), false);
         let addresses: Vec<String> = (0..size).map(|rank| rank.to_string()).collect();
         // Members share threads here, so one that computes can keep another from answering.
-        let day = Duration::from_secs(24 * 3600);
-        let options =
-            MeshOptions { heartbeat_timeout: day, join_timeout: day, unrequested_bytes_max: u64::MAX };
+        let timeouts = Timeouts { heartbeat: Duration::from_secs(24 * 3600) };
+        let options = MeshOptions { timeouts, unrequested_bytes_max: u64::MAX };
         let mut meshes = Vec::with_capacity(size);
         for (rank, address) in addresses.iter().enumerate() {
             let acceptor = endpoint.listen(address).await.expect("the addresses of a new network are free");
@@ -153,6 +136,15 @@ impl Mesh {
             meshes.push(Self { member, supervisor: Arc::new(AbortOnDropHandle::new(task)) });
         }
         meshes
+    }
+
+    /// Has a peer whose link falls silent waited for while `echo` of its rank yields true. That must use a connection of its own,
+    /// since congestion can starve one connection for many seconds. Only the first call counts.
+    pub fn ask_for_echoes<Echoed: Future<Output = bool> + Send + 'static>(
+        &self,
+        echo: impl Fn(usize) -> Echoed + Send + Sync + 'static,
+    ) {
+        let _ = self.member.echo.set(Box::new(move |peer| Box::pin(echo(peer))));
     }
 
     /// The communicator of `channel`, which may be taken once. Channels share links, and nothing else.
@@ -178,7 +170,7 @@ impl Mesh {
         self.member.links().len()
     }
 
-    /// Leaves once the peers have read all that was sent, or after `heartbeat_timeout`. Merely dropping a mesh lets
+    /// Leaves once the peers have read all that was sent, or after their [silence](Timeouts::silence). Merely dropping a mesh lets
     /// the operating system discard what it has not delivered yet.
     pub async fn close(self) {
         self.member.close().await;

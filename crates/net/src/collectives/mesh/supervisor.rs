@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::{MissedTickBehavior, interval};
 use tokio_util::task::AbortOnDropHandle;
@@ -26,6 +27,8 @@ struct Supervised {
     link: Arc<Link>,
     liveness: Liveness,
     incoming: Option<oneshot::Sender<Connection>>,
+    /// The echo that is under way.
+    echo: Option<AbortOnDropHandle<bool>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -33,7 +36,7 @@ pub(super) fn run(member: Arc<Member>, caller: Caller, mut calls: Registration) 
     let mut supervisor =
         Supervisor { member: member.clone(), caller: Arc::new(caller), links: BTreeMap::new() };
     async move {
-        let mut ticks = interval(member.options.heartbeat_timeout / TIMEOUT_TICKS);
+        let mut ticks = interval(member.options.timeouts.silence() / TIMEOUT_TICKS);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while member.spares(member.rank) {
             if member.failure.initialized() {
@@ -65,6 +68,7 @@ impl Supervisor {
                 link,
                 liveness: Liveness::default(),
                 incoming: Some(sender),
+                echo: None,
                 _task: AbortOnDropHandle::new(task),
             };
             self.links.insert(supervised.link.peer, supervised);
@@ -85,12 +89,16 @@ impl Supervisor {
     }
 
     fn watch(&mut self) {
-        for Supervised { link, liveness, .. } in self.links.values_mut() {
+        for Supervised { link, liveness, echo, .. } in self.links.values_mut() {
             let seen = Observation {
                 awaited: link.is_awaited(),
                 kept_warm: link.is_kept_warm(),
                 heard: link.activity.heard.swap(false, Relaxed),
                 inside_frame: link.activity.inside_frame.load(Relaxed),
+                echoed: matches!(
+                    echo.take_if(|it| it.is_finished()).and_then(FutureExt::now_or_never),
+                    Some(Ok(true))
+                ),
             };
             if seen.heard {
                 link.echo.lock().note_heard();
@@ -99,6 +107,11 @@ impl Supervisor {
                 Verdict::Fine => {}
                 Verdict::Ping => link.signal(Signal::Ping),
                 Verdict::Reassure => link.signal(Signal::Pong),
+                Verdict::AskForEcho => {
+                    if let Some(ask) = self.member.echo.get().filter(|_| echo.is_none()) {
+                        *echo = Some(AbortOnDropHandle::new(tokio::spawn(ask(link.peer))));
+                    }
+                }
                 Verdict::Silent => {
                     self.member.fail(MeshError { peer: link.peer, kind: MeshErrorKind::Silent });
                 }

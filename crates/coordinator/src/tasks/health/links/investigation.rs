@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared};
+use futures::future::{BoxFuture, FutureExt, OptionFuture, Shared, pending};
 use tokio::time::{Instant, sleep};
 use trimtab_checkpoint::{HostId, JobId};
 
@@ -83,6 +83,10 @@ pub(crate) async fn probe_when_idle(
             sleep(POLL).await;
         }
         let round = Arc::new(ProbeRound::of(term, members, &[]));
+        // Such a round would outlast the report and the probes that follow it.
+        if round.is_crowded() {
+            return pending().await;
+        }
         let (term, probed) = (term.clone(), round.clone());
         let dead = async move { probed.run(&term, Timeout::Short).await }.boxed().shared();
         *latest = Some(EarlyProbes { began_at: Instant::now(), round, dead: dead.clone() });
@@ -111,13 +115,12 @@ impl Investigation {
             Some(confirmed) => confirmed,
             None => {
                 let round = Arc::new(ProbeRound::of(term, &hosts, &[]));
-                let dead = round.run(term, timeout).await;
+                let dead = round.run_after_reports(term, timeout, &indices(&round, reported)).await;
                 (round, dead)
             }
         };
 
-        let indices = |(reporter, peer): &(HostId, HostId)| round.index(reporter).zip(round.index(peer));
-        let reported: Vec<(usize, usize)> = reported.iter().filter_map(indices).collect();
+        let reported = indices(&round, reported);
         // Congestion can silence a sound link. But probes miss some faults too, so a second such report counts.
         let is_excused =
             dead.is_empty() && !reported.is_empty() && !std::mem::replace(&mut self.has_excused, true);
@@ -159,6 +162,10 @@ impl Investigation {
             found = round.run(term, Timeout::Short) => leave_out_for_other_links(term, job, &round, &found),
         }
     }
+}
+
+fn indices(round: &ProbeRound, links: &[(HostId, HostId)]) -> Vec<(usize, usize)> {
+    links.iter().filter_map(|(one, other)| round.index(one).zip(round.index(other))).collect()
 }
 
 fn is_not_slow(term: &Term, id: &HostId) -> bool {

@@ -6,11 +6,12 @@
 //! - A round grows no faster than its hosts. A large one probes a sample, which finds any host or rack that many cannot reach. A
 //!   single dead link that it misses ends a generation, whose hosts then name it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
 use trimtab_checkpoint::HostId;
-use trimtab_net::collectives::patience_among;
+use trimtab_net::{Timeouts, patience_among};
 use trimtab_protocol::probe;
 
 use crate::state::health::links::cover::DeadLinks;
@@ -22,12 +23,12 @@ const PROBES_PER_HOST: usize = 128;
 /// So many of the other hosts at most are asked to probe the subjects, since the leader has to call each.
 const OTHERS_ASKED_MAX: usize = 128;
 
-/// How long a probe may take, in heartbeat timeouts, which operators raise on crowded machines.
+/// How long a probe may take.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Timeout {
-    /// Three seconds by default, which allows for one lost SYN. Among very many hosts it is longer, since their job fills the links.
+    /// That of a [call](Timeouts::call). Among very many hosts it is longer, since they probe all at once beside their job.
     Short,
-    /// Ten seconds by default. Some networks need several to open a path between two machines for the first time.
+    /// That of a [first call](Timeouts::first_call).
     Long,
 }
 
@@ -46,12 +47,41 @@ impl ProbeRound {
         round
     }
 
+    fn limit(&self, timeout: Timeout, hosts: usize) -> Duration {
+        let timeouts = Timeouts { heartbeat: self.heartbeat_timeout };
+        let short = patience_among(hosts, timeouts.call());
+        if timeout == Timeout::Short { short } else { short.max(timeouts.first_call()) }
+    }
+
+    /// Whether its hosts are so many that a probe gets longer than one between two hosts would.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.limit(Timeout::Short, self.hosts.len()) > self.limit(Timeout::Short, 2)
+    }
+
     /// Probes the pairs from both ends. A host that does not answer the leader counts as reaching nobody.
     pub(super) async fn run(&self, term: &Term, timeout: Timeout) -> DeadLinks {
-        let short = patience_among(self.hosts.len(), self.heartbeat_timeout.mul_f64(0.75));
-        let limit =
-            if timeout == Timeout::Short { short } else { short.max(self.heartbeat_timeout.mul_f64(2.5)) };
-        let answers = join_all(pairs(self.subject_count, self.hosts.len()).map(async |(index, peers)| {
+        self.run_after_reports(term, timeout, &[]).await
+    }
+
+    /// The same, but the `reported` links have been silent already, so a crowd gets them no more time.
+    pub(super) async fn run_after_reports(
+        &self,
+        term: &Term,
+        timeout: Timeout,
+        reported: &[(usize, usize)],
+    ) -> DeadLinks {
+        let both_ways = reported
+            .iter()
+            .filter(|_| self.is_crowded())
+            .flat_map(|&(one, other)| [(one, other), (other, one)]);
+        let mut hurried = BTreeMap::<usize, Vec<usize>>::new();
+        both_ways.for_each(|(host, peer)| hurried.entry(host).or_default().push(peer));
+        let others = pairs(self.subject_count, self.hosts.len()).map(|(host, mut peers)| {
+            peers.retain(|peer| hurried.get(&host).is_none_or(|it| !it.contains(peer)));
+            (host, peers, self.limit(timeout, self.hosts.len()))
+        });
+        let hurried = hurried.iter().map(|(&host, peers)| (host, peers.clone(), self.limit(timeout, 2)));
+        let answers = join_all(others.chain(hurried).map(async |(index, peers, limit)| {
             let (host, addresses) =
                 (&self.hosts[index], peers.iter().map(|&peer| self.hosts[peer].address.clone()));
             let ask = probe::unreachable_from(
