@@ -39,13 +39,19 @@ fn sequences_in_pass(data: &Dataset, source: usize, packed: Option<&PackedSource
 }
 
 impl DataConfig {
-    /// The sequences in one pass over each source that is trained on.
-    pub fn sequences_in_epoch(&self, data: &Dataset, seq_len: usize) -> Result<u64, DataError> {
+    /// The sequences in one pass over each source that is trained on, by its name.
+    pub fn sequences_in_epoch<'a>(
+        &self,
+        data: &'a Dataset,
+        seq_len: usize,
+    ) -> Result<Vec<(&'a str, u64)>, DataError> {
         let sources = self.packed_sources(data, seq_len)?.into_iter().zip(data.source_names()).enumerate();
         let trained = sources.filter(|(_, (_, name))| self.draws_on(name));
         Ok(trained
-            .map(|(source, (packed, _))| sequences_in_pass(data, source, packed.as_deref(), seq_len))
-            .sum())
+            .map(|(source, (packed, name))| {
+                (name, sequences_in_pass(data, source, packed.as_deref(), seq_len))
+            })
+            .collect())
     }
 }
 

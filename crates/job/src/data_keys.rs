@@ -3,9 +3,9 @@
 //! Invariant: a job that was saved without `data.packing` does not get that key, and nor do its forks, so they keep their
 //! batches and their fingerprints.
 
-use trimtab_data::{Dataset, Packing, ROUNDED_PHASES};
+use trimtab_data::{Dataset, Packing, Phase, ROUNDED_PHASES};
 
-use crate::{Job, JobError, JobSpec};
+use crate::{Job, JobError, JobSpec, Rule};
 
 /// The line of `data.doubt` for one of a job's data sets. One that it was admitted with keeps what it has `inherited`.
 pub(crate) fn doubt_about(subject: &str, data: &Dataset, inherited: Option<&str>) -> Option<String> {
@@ -16,7 +16,27 @@ pub(crate) fn doubt_about(subject: &str, data: &Dataset, inherited: Option<&str>
     }
 }
 
+/// Whether some source's sequences may be out of proportion to its tokens, beside another source.
+pub(crate) fn mixes_conversations(data: &Dataset) -> bool {
+    data.has_loss_mask() && data.source_names().len() > 1
+}
+
 impl JobSpec {
+    pub(crate) fn packs_by_default_shares(&self) -> bool {
+        self.data.packing == Some(Packing::Whole) && self.data.mixture.is_empty()
+    }
+
+    /// The mixture's phases, with the default one written out.
+    pub(crate) fn phases(&self, data: &Dataset) -> Result<Vec<Phase>, JobError> {
+        let mut phases = self.data.phases(data);
+        if self.data.mixture.is_empty() && self.follows(Rule::WeighsSequences) {
+            let by_source = self.data.sequences_in_epoch(data, self.model.seq_len)?;
+            phases[0].weights =
+                by_source.into_iter().map(|(name, count)| (name.into(), count as f64)).collect();
+        }
+        Ok(phases)
+    }
+
     /// `earlier` is the job that this spec goes on with, if there is one.
     pub(crate) fn bind_data(&mut self, data: &Dataset, earlier: Option<&Job>) -> Result<(), JobError> {
         self.data.check_sources(data)?;

@@ -32,8 +32,9 @@ impl JobSpec {
     pub fn settle_epochs(&mut self, data: &Dataset) -> Result<(), JobError> {
         let Some(epochs) = self.epochs else { return Ok(()) };
         let packing = self.data.packing.or(data.has_loss_mask().then_some(Packing::Whole));
-        let in_pass =
+        let by_source =
             DataConfig { packing, ..self.data.clone() }.sequences_in_epoch(data, self.model.seq_len)?;
+        let in_pass: u64 = by_source.iter().map(|(_, sequences)| sequences).sum();
         let (mut wanted, sizes) = ((epochs * in_pass as f64).ceil() as u64, &self.tokens_per_step.0);
         self.steps = 0;
         for (index, size) in sizes.iter().enumerate() {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use trimtab_data::{DataConfig, Dataset, Packing, Phase, Position};
 
+use crate::data_keys::mixes_conversations;
 use crate::{JobError, JobSpec, Rule};
 
 impl JobSpec {
@@ -22,6 +23,14 @@ impl JobSpec {
         adopts_rules: bool,
     ) -> Result<(), JobError> {
         let has_new_data = data.digest() != old_data.digest();
+        if has_new_data
+            && adopts_rules
+            && mixes_conversations(data)
+            && self.packs_by_default_shares()
+            && made.is_none_or(|it| it.follows(Rule::WeighsSequences))
+        {
+            self.rules.adopt(Rule::WeighsSequences);
+        }
         let has_new_sequences = has_new_data || self.model.seq_len != parent.model.seq_len;
         let has_new_batch = self.tokens_per_step != parent.tokens_per_step;
         let has_new_mixture = self.data.mixture != parent.data.mixture;
@@ -39,7 +48,7 @@ impl JobSpec {
         let rounds_alike = !(predates_carrying && may_carry || parent.has_many_phases() && has_new_rounding);
         if !has_new_sequences && rounds_alike && self.has_plain_batches() && parent.has_plain_batches() {
             let old_batch = has_new_batch.then(|| parent.batch_layout().sequences as u64);
-            self.data.mixture = splice(parent.data.phases(data), self.data.phases(data), step, old_batch);
+            self.data.mixture = splice(parent.phases(data)?, self.phases(data)?, step, old_batch);
             self.settle_rounding(may_carry);
             return Ok(());
         }
@@ -49,7 +58,7 @@ impl JobSpec {
             Renumbering { step, skipped: parent.data.skip_steps.batch_of(step) - step, skipped_earlier };
         self.data.skip_steps = self.data.skip_steps.after(step);
         let old_mixture =
-            if has_new_mixture { parent.data.phases(data) } else { parent.data.mixture.clone() };
+            if has_new_mixture { parent.phases(old_data)? } else { parent.data.mixture.clone() };
         let made_mixture = made.map(|made| &made.data.mixture[..]);
         self.data.mixture =
             fork.phases(&old_mixture, &self.data.mixture, made_mixture, |it| &mut it.from_step);
@@ -100,8 +109,9 @@ impl JobSpec {
     ) -> Result<(), JobError> {
         data.check_tokenizer_is_that_of(old_data, "data.path")?;
         // An earlier fork may have written the default shares out.
-        let sizes =
-            DataConfig { mixture: Vec::new(), ..self.data.clone() }.phases(old_data).remove(0).weights;
+        let by_default =
+            Self { data: DataConfig { mixture: Vec::new(), ..self.data.clone() }, ..self.clone() };
+        let sizes = by_default.phases(old_data)?.remove(0).weights;
         let past = self.data.mixture.iter().skip(1).take_while(|next| next.from_step <= step + 1).count();
         if !names_mixture
             && self.data.mixture[past..].iter().all(|phase| phase.weights == sizes)

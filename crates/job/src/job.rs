@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use trimtab_data::{Batches, DataConfig, DataRoots, Dataset, Heldout, Packing};
 use trimtab_model::torch::Probe;
 
+use crate::data_keys::mixes_conversations;
 use crate::init::Reading;
 use crate::{BatchLayout, JobError, JobSpec, Rule, Upload};
 
@@ -52,7 +53,8 @@ impl Job {
         reading: Reading,
     ) -> Result<Self, JobError> {
         spec.settle_left_out(earlier.map(|job| &job.spec));
-        let declined = spec.declined_shortcuts();
+        let declined = spec.declined_shortcuts()
+            | if mixes_conversations(data) { 0 } else { Rule::WeighsSequences as u64 };
         spec.settle_arithmetic(earlier.map(|job| &job.spec), data.vocab());
         if data.path().to_str().is_none() {
             return Err(JobError::key("data.path", "leads to a folder whose path is not UTF-8; rename it"));
@@ -240,7 +242,8 @@ impl JobSpec {
     pub(crate) fn batches(&self, data: Arc<Dataset>) -> Result<Batches, JobError> {
         let sizes = self.tokens_per_step.0.iter();
         let ramp = Vec::from_iter(sizes.map(|it| (it.from_step, (it.tokens / self.model.seq_len) as u64)));
-        let config = DataConfig { carries_quotas: self.follows(Rule::CarriesQuotas), ..self.data.clone() };
+        let (mixture, carries_quotas) = (self.phases(&data)?, self.follows(Rule::CarriesQuotas));
+        let config = DataConfig { mixture, carries_quotas, ..self.data.clone() };
         Ok(Batches::planned(data, &config, self.seed, self.model.seq_len, &ramp)?)
     }
 }

@@ -87,6 +87,8 @@ table! {
     LearnsBias = 16384, Gradients, 17, |it| it.absorbs_bias() && it.balance.moves_bias();
     /// See [`trimtab_model::NativeJob::rounds_without_bias`]. It also holds for an export in bfloat16.
     UnbiasedWeights = 32768, Gradients, 17, |it| it.init.is_some();
+    /// The default mixture goes by each source's sequences, and not by its tokens, so that an epoch has each sequence once.
+    WeighsSequences = 65536, Gradients, 18, JobSpec::packs_by_default_shares;
 }
 
 /// Never add to them.
@@ -255,6 +257,8 @@ impl JobSpec {
             | self.declined_shortcuts();
         // One that was made with those keeps them.
         let declined = if made.is_none() { declined } else { 0 };
+        // It has been settled with the fork's place in the data.
+        let declined = declined | Rule::WeighsSequences as u64;
         self.adopt_rules(self.rules_that_matter() & !unchanged.rules_that_matter() & !declined, made);
     }
 
@@ -272,7 +276,9 @@ impl JobSpec {
             let known =
                 TABLE.iter().filter(|row| other.rules.get(row.rule).is_some()).map(|row| row.protocol).max();
             // A job's other keys can decline these.
-            let may_lack = |row: &Row| [Rule::GateAndUpOfBytes, Rule::CausalOrder].contains(&row.rule);
+            let may_lack = |row: &Row| {
+                [Rule::GateAndUpOfBytes, Rule::CausalOrder, Rule::WeighsSequences].contains(&row.rule)
+            };
             let lacked = TABLE
                 .iter()
                 .filter(|row| Some(row.protocol) > known && (row.matters)(other) && !may_lack(row));

@@ -318,3 +318,45 @@ fn the_keys_that_binding_sets_stay_out_of_a_suggested_fork_and_in_a_report() {
         assert_eq!(Job::bind(reported, &data).unwrap().fingerprint(), saved.fingerprint());
     }
 }
+
+/// Conversations of 17 tokens leave half of each sequence empty, and those of 99 are cut.
+fn mixed_chats(folder: &Folder) -> Dataset {
+    let mut writer = DatasetWriter::create(&folder.0.path().join("chats"), VOCAB, b"{}").unwrap();
+    for (name, tokens) in [("half", 17), ("long", 99), ("short", 4)] {
+        writer.add_conversations(name, (0..400).map(|it| Ok(vec![(it, true); tokens]))).unwrap();
+    }
+    writer.finish().unwrap()
+}
+
+#[test]
+fn one_epoch_has_each_sequence_of_each_source_once() {
+    let folder = Folder::new();
+    let data = mixed_chats(&folder);
+    let bound = |more: &str, earlier: Option<&Job>| {
+        let text =
+            format!("epochs = 1\ntokens_per_step = 32\nmodel.seq_len = 32\ndata.path = 'data'\n{more}");
+        Job::bind_again(JobSpec::parse(&text, &[]).unwrap(), &data, earlier).unwrap()
+    };
+    let distinct =
+        |job: &Job| std::collections::BTreeSet::from_iter(read(job, 1..=job.spec.steps)).len() as u64;
+    let (new, saved) = (bound("", None), bound("rules = 0", None));
+    assert_eq!(distinct(&new), new.spec.steps);
+    assert!(distinct(&saved) < saved.spec.steps);
+    assert_eq!(bound("", Some(&saved)), saved);
+    for parent in [new, saved] {
+        assert_eq!(read(&fork(&parent, 7, &[]), 8..40), read(&parent, 8..40));
+        let larger = fork(&parent, 7, &["tokens_per_step=64"]);
+        let [ours, theirs] =
+            [read(&larger, 8..108), read(&parent, 8..208)].map(std::collections::BTreeSet::from_iter);
+        assert!(ours.symmetric_difference(&theirs).count() <= 4);
+    }
+}
+
+#[test]
+fn only_a_job_that_begins_to_mix_conversations_weighs_sequences() {
+    let folder = Folder::new();
+    let (one, several) = (folder.chat("one", |_| 9), mixed_chats(&folder));
+    let parent = Job::bind(spec(&[]), &one).unwrap();
+    let jobs = [&fork(&parent, 7, &[]), &fork(&parent, 7, &[&key("data.path", &several)]), &parent];
+    assert_eq!(jobs.map(|it| it.spec.follows(Rule::WeighsSequences)), [false, true, false]);
+}
