@@ -676,6 +676,31 @@ def test_only_the_lists_of_special_tokens_that_transformers_heeds_count(
     assert ours == AutoTokenizer.from_pretrained(folder).added_tokens_decoder
 
 
+@pytest.mark.parametrize("kind", ["text", "chat"])
+@pytest.mark.parametrize("tokenizer_class", ["T5Tokenizer", "TokenizersBackend"])
+def test_ties_between_unigram_splits_fall_as_in_transformers(tmp_path, tokenizer_class, kind):
+    scores = -np.random.default_rng(0).uniform(8, 12, (26, 2)).astype(np.float32)
+    letters = dict(zip("abcdefghijklmnopqrstuvwxyz", scores.tolist(), strict=True))
+    pieces = [[it * count, pair[count // 2]] for it, pair in letters.items() for count in (1, 3)]
+    pieces = [["<pad>", 0.0], ["</s>", 0.0], ["<unk>", 0.0], ["▁", -2.012], *pieces]
+    backend = Tokenizer(models.Unigram([tuple(it) for it in pieces], unk_id=2))
+    backend.pre_tokenizer = pre_tokenizers.Metaspace()
+    backend.add_special_tokens(["<pad>", "</s>", "<unk>"])
+    backend.save(str(tmp_path / "tokenizer.json"))
+    config = {
+        "tokenizer_class": tokenizer_class,
+        "eos_token": "</s>",
+        "extra_ids": 0,
+        "chat_template": CONTENTS,
+    }
+    folder = write_tokenizer_folder(tmp_path / "tokenizer", tmp_path / "tokenizer.json", config, {})
+    text = " ".join(it * count for it in letters for count in range(1, 30))
+    record = {"text": text} if kind == "text" else {"messages": [ANSWER | {"content": text}]}
+    trimtab.prepare(tmp_path / "data", {"a": write_jsonl(tmp_path / "a.jsonl", [record])}, tokenizer=folder)
+    wanted = AutoTokenizer.from_pretrained(folder)(text, add_special_tokens=False).input_ids
+    assert np.fromfile(tmp_path / "data/a.tokens", "u1")[:-1].tolist() == wanted
+
+
 def test_special_tokens_are_never_split(tmp_path):
     (tmp_path / "text.txt").write_text(LINES)
     sources = {"text": tmp_path / "text.txt"}

@@ -211,9 +211,10 @@ def test_random_records_are_stored_exactly_or_refused_for_their_cause(kind, suff
 
 
 def test_a_document_mask_is_refused_on_rows_that_no_token_ends(tokenizer, tmp_path):
-    (source := tmp_path / "rows.jsonl").write_text('{"input_ids": [1, 2, 3]}\n' * 200)
-    with pytest.warns(trimtab.TrimtabWarning, match="run into each other"):
+    (source := tmp_path / "rows.jsonl").write_text('{"input_ids": [1, 2, 3], "id": 7}\n' * 200)
+    with pytest.warns(trimtab.TrimtabWarning, match='run into each other|ignored "id"') as caught:
         data = trimtab.prepare(tmp_path / "data", {"a": source}, tokenizer=tokenizer.name_or_path)["path"]
+    assert len(caught) == 2
     job = {"data.path": data, "steps": 1, "model.seq_len": 8, "tokens_per_step": 16}
     trimtab.Batches(job)
     with pytest.raises(trimtab.BadInput, match="cannot tell the records of the source a apart"):

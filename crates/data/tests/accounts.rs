@@ -176,7 +176,8 @@ fn metadata_is_named_and_what_could_change_the_training_is_refused() {
     let noted = |it: Value| with(with(it, "toxic", false), "time", "2024-01-01 10:00");
     let messages = [noted(said("context", "C")), noted(said("assistant", "A"))];
     let record = json!({"messages": messages, "source": "A page of the web", "verified": false, "tools": [{"name": "f"}]});
-    let ignored = Vec::from_iter(prepared(PLAIN, &[record]).account.ignored).join(" ");
+    let template = format!("{{{{ tools if messages[0].role == 'system' }}}}{PLAIN}");
+    let ignored = Vec::from_iter(prepared(&template, &[record]).account.ignored).join(" ");
     for key in ["toxic", "time", "context", "source", "verified", "tools"] {
         assert!(ignored.contains(&format!("{key:?}")), "{key}: {ignored}");
     }

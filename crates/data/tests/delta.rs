@@ -171,6 +171,27 @@ fn an_iceberg_table_is_refused_whole_or_in_part() {
 }
 
 #[test]
+fn a_table_whose_columns_were_renamed_is_refused() {
+    let source = Source::new();
+    let named = |name: &str| {
+        let column = json!({"name": name, "metadata": {"delta.columnMapping.physicalName": "text"}});
+        json!({"metaData": {"schemaString": json!({"type": "struct", "fields": [column]}).to_string()}})
+    };
+    source.log(0, "json", &[named("text"), add("a.parquet")]);
+    assert_eq!(source.letters().unwrap(), "a");
+    source.log(1, "json", &[named("draft")]);
+    assert!(source.letters().unwrap_err().contains("other names"));
+}
+
+#[test]
+fn a_partition_whose_log_cannot_be_listed_is_refused() {
+    let source = Source::new();
+    source.log(0, "json", &[add("day=1%20May/c.parquet")]);
+    std::os::unix::fs::symlink("loop", source.0.path().join("t/_delta_log/loop")).unwrap();
+    assert!(source.letters_of("t/day=1 May").unwrap_err().contains("cannot be listed"));
+}
+
+#[test]
 fn a_hudi_table_is_refused_whole_or_in_part() {
     for (mark, place) in [
         (".hoodie/hoodie.properties", ""),

@@ -472,6 +472,52 @@ fn only_the_split_that_is_asked_for_is_read() {
 }
 
 #[test]
+fn a_card_names_the_subsets_and_the_splits() {
+    let row = |it: &str| json!({"text": it.repeat(50)}).to_string();
+    let (a, b, c) = (row("a"), row("b"), row("c"));
+    let read = |configs: &str, split| {
+        let card = format!("---\r\nlicense: mit\r\nconfigs:\r\n{configs}\r\n---\r\n# A corpus");
+        let files = [
+            ("README.md", &card),
+            ("all/train.jsonl", &a),
+            ("all/rest.jsonl", &b),
+            ("one/eval_set.jsonl", &c),
+        ];
+        let found = prepared_split(&files.map(|(name, text)| (name, text.as_bytes())), None, split);
+        found.map(|(text, _)| String::from_iter(text.lines().map(|it| &it[..1])))
+    };
+    let all = "- config_name: all\n  data_files:\n  - split: train\n    path: all/train*\n  - split: test\n    path: [all/rest.jsonl]\n";
+    let one = "- config_name: one\n  data_files: one/*.jsonl\n";
+    for (configs, split, wanted) in [
+        (format!("{all}  default: true\n{one}"), None, "a"),
+        (format!("{all}  default: true\n{one}"), Some("test"), "b"),
+        (format!("{all}  default: true\n{one}"), Some("all"), "ba"),
+        (format!("{all}{one}  default: true"), None, "c"),
+        (format!("{one}- config_name: default\n  data_dir: all"), None, "ba"),
+        ("- all\n- one".into(), None, "ba"),
+    ] {
+        assert_eq!(read(&configs, split).unwrap(), wanted, "{configs}");
+    }
+    for (configs, split, complaint) in [
+        (format!("{all}{one}"), None, r#"the subsets ["all", "one"]"#),
+        (all.into(), Some("validation"), "has no split"),
+        (one.replace("one/", "two/"), None, "no file matches"),
+    ] {
+        assert!(read(&configs, split).unwrap_err().contains(complaint), "{configs}");
+    }
+}
+
+#[test]
+fn shards_with_two_names_of_one_split_stay_apart() {
+    let [a, b] = ["a", "b"].map(|it| json!({"text": it.repeat(50)}).to_string());
+    let files =
+        [("dev-00000-of-00001.jsonl", a.as_bytes()), ("validation-00000-of-00001.jsonl", b.as_bytes())];
+    for (split, letter) in [("dev", "a"), ("validation", "b")] {
+        assert_eq!(prepared_split(&files, None, Some(split)).unwrap().0, letter.repeat(50) + "\n");
+    }
+}
+
+#[test]
 fn the_other_columns_of_token_arrays_are_no_tokens() {
     let (tokens, other) = (npy(text().as_bytes()), npy(&[1; 99]));
     for (corpus, beside) in [

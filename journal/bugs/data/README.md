@@ -94,3 +94,6 @@
 | [PU4, PU10](pu4-pu10-a-mask-by-prefixes.md) | A tool's result had a loss, the start of an answer had none, and agents' conversations were refused. |
 | [PU5, PU13](pu5-pu13-kimis-template.md) | Under Kimi K2 Thinking's template, an answer got two thoughts, and every call was refused. |
 | [PU6, PU7](pu6-pu7-bounds-of-packed-samples.md) | Packed rows lost their samples' bounds, and NeMo's mask was off by one token. |
+| [PU3, CN18](pu3-cn18-an-epoch-by-tokens.md) | One epoch left out a quarter of one source's conversations, and repeated the other's. |
+| [PU11](pu11-the-subsets-of-a-card.md) | A hub folder's subset `all` was read beside its parts. |
+| [RS6](rs6-the-last-bit-of-a-score.md) | A Unigram tokenizer broke ties otherwise than `AutoTokenizer`. |

@@ -18,7 +18,6 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 
 | Ids | Subject |
 |---|---|
-| PU1 to PU13, CN18, RS6 | `data prepare` trains on the wrong text or mask in twelve ways, and an epoch repeats or skips sequences. |
 | CN1, CN17, RC1, RC2, RC16 | An owner can enlarge a reservation, and one is not met on hosts of two sizes. |
 | CN2, CN6, CN9, CN10, CN12, CN13, RC3, RC6 to RC9 | Forks, equal files, more copies and revoked users pass the bounds on disk, and sound jobs wait for good. |
 | OP4, OP5 | An admitted job stalls while it is archived, or at its last step. |

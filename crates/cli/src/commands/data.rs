@@ -107,7 +107,9 @@ fn prepare_with_bar(vocabulary: Vocabulary, args: PrepareArgs, output: Output) -
             }
         }
         Progress::Found(name, files) => drop(found.send(format!("{name}: read {}", listed(files)))),
-        Progress::Accounted(name, account) => lines(name, account).for_each(|it| drop(found.send(it))),
+        Progress::Accounted(name, account) => {
+            lines(name, account, output).for_each(|it| drop(found.send(it)))
+        }
         Progress::Training => bar.set_message("training the tokenizer"),
         Progress::Tokenizing(bytes) => {
             let template = "tokenizing {wide_bar} {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
@@ -133,13 +135,18 @@ fn prepare_with_bar(vocabulary: Vocabulary, args: PrepareArgs, output: Output) -
     data.inspect(|_| read.try_iter().for_each(|line| output.note(line)))
 }
 
-fn lines(name: &str, account: &Account) -> impl Iterator<Item = String> {
+fn lines(name: &str, account: &Account, output: Output) -> impl Iterator<Item = String> {
     let Account { read, left_out, without_a_loss, ignored, ignores_more, warnings } = account;
     let read =
         read.iter().map(|(field, count)| format!("{name}: took {field:?} of {} records", HumanCount(*count)));
+    // A script, such as the Python package, passes on only warnings.
+    let level = if output.json { "warning: " } else { "" };
     let more = if *ignores_more { "; and more" } else { "" };
     let ignored = (!ignored.is_empty()).then(|| {
-        format!("{name}: ignored {}{more}", Vec::from_iter(ignored.iter().map(String::as_str)).join("; "))
+        format!(
+            "{level}{name}: ignored {}{more}",
+            Vec::from_iter(ignored.iter().map(String::as_str)).join("; ")
+        )
     });
     let left_out = left_out
         .iter()

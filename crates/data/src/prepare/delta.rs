@@ -14,6 +14,7 @@ use parquet::schema::types::Type;
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
+use serde_json::Value;
 
 use super::files::{Format, InputFile};
 use super::listing::{self, Listing};
@@ -30,6 +31,25 @@ struct Action {
     remove: Option<Named>,
     /// A further file of a checkpoint.
     sidecar: Option<Named>,
+    #[serde(rename = "metaData")]
+    metadata: Option<Metadata>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Metadata {
+    schema_string: Option<String>,
+}
+
+/// Whether some column of a `schema` has another name in the files.
+fn has_renamed_column(schema: &Value) -> bool {
+    let in_files = schema["metadata"].get("delta.columnMapping.physicalName");
+    let within = schema
+        .as_array()
+        .into_iter()
+        .flatten()
+        .chain(schema.as_object().into_iter().flat_map(|it| it.values()));
+    in_files.is_some_and(|it| *it != schema["name"]) || within.into_iter().any(has_renamed_column)
 }
 
 #[derive(Deserialize)]
@@ -109,8 +129,14 @@ fn tables(listing: &Listing) -> Result<BTreeMap<PathBuf, Table>, DataError> {
                 continue;
             }
             if !outside.contains_key(&folder) {
-                outside
-                    .insert(folder.clone(), replay(&folder, &listing::outside(&folder.join(LOG_FOLDER))?)?);
+                // A log that is there and cannot be listed may have removed some of the files.
+                let log = folder.join(LOG_FOLDER);
+                let entries = if log.is_dir() {
+                    listing::list(&log, &|_, _| ())?.files
+                } else {
+                    listing::outside(&log)?
+                };
+                outside.insert(folder.clone(), replay(&folder, &entries)?);
             }
             let whole = &outside[&folder];
             if !whole.is_empty() {
@@ -125,7 +151,7 @@ fn tables(listing: &Listing) -> Result<BTreeMap<PathBuf, Table>, DataError> {
 }
 
 fn replay(table: &Path, files: &[InputFile]) -> Result<Table, DataError> {
-    let (log, mut named) = (table.join(LOG_FOLDER), BTreeMap::new());
+    let (log, mut named, mut schema) = (table.join(LOG_FOLDER), BTreeMap::new(), None);
     for file in entries(&log, files)? {
         let mut actions = read(file)?;
         let sidecars =
@@ -134,11 +160,16 @@ fn replay(table: &Path, files: &[InputFile]) -> Result<Table, DataError> {
             let sidecar = files.iter().find(|it| it.path == path);
             actions.extend(read(sidecar.ok_or_else(|| lacks(&log, path.display()))?)?);
         }
+        schema = actions.iter_mut().find_map(|it| it.metadata.take()?.schema_string).or(schema);
         // A commit that changes which rows are deleted both removes and adds the file, in any order.
         named.extend(actions.iter().filter_map(|it| Some((it.remove.as_ref()?.within(table), Rows::None))));
         for added in actions.iter().filter_map(|it| it.add.as_ref()) {
             named.insert(added.within(table), added.deletion_vector.map_or(Rows::All, |_| Rows::Some));
         }
+    }
+    if schema.and_then(|it| serde_json::from_str(&it).ok()).is_some_and(|it| has_renamed_column(&it)) {
+        let problem = "gives columns other names than their files do; export the table's rows to a new folder, and name that";
+        return Err(DataError::bad_input(&log, problem));
     }
     Ok(named)
 }
@@ -190,8 +221,10 @@ fn read(file: &InputFile) -> Result<Vec<Action>, DataError> {
         }
         let reader = SerializedFileReader::new(file.clone())?;
         let schema = reader.metadata().file_metadata().schema();
-        let columns =
-            schema.get_fields().iter().filter(|it| ["add", "remove", "sidecar"].contains(&it.name()));
+        let columns = schema
+            .get_fields()
+            .iter()
+            .filter(|it| ["add", "remove", "sidecar", "metaData"].contains(&it.name()));
         let columns =
             Type::group_type_builder(schema.name()).with_fields(columns.cloned().collect()).build()?;
         reader

@@ -5,6 +5,7 @@
 //!   the text into pieces, while all others tokenize the pieces before.
 
 mod account;
+mod card;
 mod chat;
 mod delta;
 mod dialogue;
@@ -19,6 +20,7 @@ mod parquet_json;
 mod pieces;
 mod records;
 mod sample;
+mod scores;
 mod sniff;
 mod source;
 mod spellings;

@@ -15,7 +15,7 @@ use super::files::{Format, InputFile};
 use super::layouts::Named;
 use super::records::{self, Record};
 use super::sniff::{self, Contents};
-use super::splits::Splits;
+use super::splits::{ALL, Splits};
 use super::token_arrays::{TokenArray, is_megatron_index};
 use crate::DataError;
 
@@ -58,8 +58,9 @@ impl Source {
     ) -> Result<Self, DataError> {
         let files = super::delta::without_outdated(super::listing::list(place, on_skip)?, on_skip)?;
         let files = without_working_folders(place, files, on_skip);
-        let mut files = super::leftovers::without_leftovers(place, files, on_skip)?;
-        let splits = Splits { place, asked: split, on_skip };
+        let files = super::leftovers::without_leftovers(place, files, on_skip)?;
+        let (mut files, has_its_split) = super::card::choose(files, Splits { place, asked: split, on_skip })?;
+        let splits = Splits { place, asked: if has_its_split { Some(ALL) } else { split }, on_skip };
         files.par_iter().map(refuse_lfs_pointer).find_first(Result::is_err).transpose()?;
         let arrays =
             if is_tokenized(&files)? { TokenArray::take_from(place, &mut files)? } else { Vec::new() };

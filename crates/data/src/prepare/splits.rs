@@ -11,7 +11,7 @@ use regex::Regex;
 
 use crate::DataError;
 
-const TRAIN: &str = "train";
+pub(super) const TRAIN: &str = "train";
 /// Asks for every file.
 pub(super) const ALL: &str = "all";
 const WORDS: [(&str, &[&str]); 3] = [
@@ -52,7 +52,8 @@ impl Splits<'_> {
             .iter()
             .filter_map(|it| shard_name(it))
             .any(|it| by_word(it).is_some() || Some(it) == self.asked);
-        let mut splits = Vec::from_iter(paths.iter().map(|it| split_of(it, has_shards)));
+        let shards = BTreeSet::from_iter(paths.iter().filter_map(|it| shard_name(it)).filter(|_| has_shards));
+        let mut splits = Vec::from_iter(paths.iter().map(|it| split_of(it, &shards)));
         let counts = |item: &T| !super::source::has_side_name(path_of(item));
         if is_plain
             && self.asked.is_none()
@@ -62,7 +63,7 @@ impl Splits<'_> {
         }
         let counted = items.iter().zip(&splits).filter(|(item, split)| split.is_some() || counts(item));
         let names = BTreeSet::from_iter(counted.map(|(_, split)| split.unwrap_or(TRAIN)));
-        let wanted = match (self.asked.map(usual_name), names.first()) {
+        let wanted = match (self.asked.map(|it| distinct_name(it, &shards)), names.first()) {
             (Some(asked), _) => asked,
             (None, Some(only)) if names.len() == 1 => only,
             (None, _) => TRAIN,
@@ -89,8 +90,15 @@ impl Splits<'_> {
 }
 
 /// A shard's name decides, and otherwise the outermost folder or the file that has one of the [`WORDS`].
-fn split_of(path: &[String], has_shards: bool) -> Option<&str> {
-    shard_name(path).filter(|_| has_shards).map(usual_name).or_else(|| path.iter().find_map(|it| by_word(it)))
+fn split_of<'a>(path: &'a [String], shards: &BTreeSet<&str>) -> Option<&'a str> {
+    let of_shard = shard_name(path).filter(|it| shards.contains(it)).map(|it| distinct_name(it, shards));
+    of_shard.or_else(|| path.iter().find_map(|it| by_word(it)))
+}
+
+/// Shards named `dev` beside others named `validation` are a split of their own.
+fn distinct_name<'a>(name: &'a str, shards: &BTreeSet<&str>) -> &'a str {
+    let has_a_namesake = shards.iter().any(|it| *it != name && usual_name(it) == usual_name(name));
+    if has_a_namesake && shards.contains(name) { name } else { usual_name(name) }
 }
 
 fn shard_name(path: &[String]) -> Option<&str> {
@@ -104,6 +112,6 @@ pub(super) fn by_word(name: &str) -> Option<&'static str> {
     WORDS.into_iter().find(|(_, spellings)| words.clone().any(|it| spellings.contains(&it))).map(|it| it.0)
 }
 
-fn usual_name(name: &str) -> &str {
+pub(super) fn usual_name(name: &str) -> &str {
     WORDS.into_iter().find(|(_, spellings)| spellings.contains(&name)).map_or(name, |it| it.0)
 }

@@ -276,10 +276,7 @@ impl ChatTemplate {
         ledger: &Ledger,
     ) -> Result<Rendered, String> {
         let whole = self.render_some(dialogue, &dialogue.messages, false)?;
-        let render = |messages: &[Value<'t>], more: &[(String, Value<'t>)]| {
-            let variables = [&dialogue.variables[..], more].concat();
-            self.render_some(&Dialogue { variables, ..dialogue.clone() }, messages, false).ok()
-        };
+        let render = |it: &Dialogue<'t>| self.render_some(it, &it.messages, false).ok();
         unread::check_rendering(dialogue, &whole, &self.template_for(dialogue).source, &render, ledger)?;
         let roles =
             dialogue.messages.iter().map(role).filter(|it| *it != "assistant" && !PROMPT_ROLES.contains(it));

@@ -19,6 +19,7 @@ use tokenizers_trainer::pre_tokenizers::byte_level::ByteLevel;
 use tokenizers_trainer::pre_tokenizers::whitespace::WhitespaceSplit;
 
 use super::pieces::{DOCUMENT_MARK, Piece};
+use super::scores;
 use crate::manifest::MANIFEST_FILE;
 use crate::pretrained::Pretrained;
 use crate::special_tokens::{END_OF_TEXT_SPELLINGS, added_token};
@@ -40,6 +41,8 @@ pub(super) struct Tokenizer {
     model: Option<tokenizers::Tokenizer>,
     /// Encodes in place of `model` where that would give other tokens than transformers.
     older_model: Option<OffsetTokenizer>,
+    /// Whether transformers has [`scores`] that are not the exact ones.
+    has_rounded_scores: bool,
 }
 
 impl Tokenizer {
@@ -64,6 +67,7 @@ impl Tokenizer {
             named_tokens: Some(BTreeMap::new()),
             model: None,
             older_model: None,
+            has_rounded_scores: false,
         }
     }
 
@@ -120,6 +124,7 @@ impl Tokenizer {
             named_tokens: Some(BTreeMap::new()),
             model: Some(model),
             older_model: None,
+            has_rounded_scores: false,
         })
     }
 
@@ -169,16 +174,21 @@ impl Tokenizer {
             chat_template,
             tool_use_template,
         };
+        let has_scores = described["model"]["vocab"].is_array();
+        let exact = (has_scores && files.has_class).then(|| scores::exact_model(&json));
+        let is_inexact = matches!(exact, Some(None));
         let loaded = Self {
             vocab,
             json,
             separator,
             special_tokens,
             named_tokens,
-            model: Some(model),
+            model: exact.flatten().or(Some(model)),
             older_model: None,
+            has_rounded_scores: has_scores && !files.has_class,
         };
-        let older_model = may_strip_a_token(&described).then(|| loaded.with_offsets()).transpose()?;
+        let older_model =
+            (is_inexact || may_strip_a_token(&described)).then(|| loaded.with_offsets()).transpose()?;
         Ok(Self { older_model, ..loaded })
     }
 
@@ -316,7 +326,11 @@ impl Tokenizer {
         if self.model.is_none() {
             return Ok(OffsetTokenizer(None));
         }
-        let mut model = tokenizers_trainer::Tokenizer::from_bytes(&self.json).map_err(cannot_encode)?;
+        let rounded = self.has_rounded_scores.then(|| scores::rounded_file(&self.json)).flatten();
+        let mut model = tokenizers_trainer::Tokenizer::from_bytes(
+            rounded.as_ref().map_or(&self.json[..], String::as_bytes),
+        )
+        .map_err(cannot_encode)?;
         model.with_padding(None).with_truncation(None).map_err(cannot_encode)?;
         Ok(OffsetTokenizer(Some(model)))
     }
@@ -334,6 +348,7 @@ fn files_of(data: &Dataset, json: Vec<u8>) -> Pretrained {
         tokens: data.named_tokens().cloned().unwrap_or(tokens),
         chat_template: special.chat_template.clone(),
         tool_use_template: special.tool_use_template.clone(),
+        has_class: false,
     }
 }
 

@@ -25,9 +25,6 @@ const MEDIA_WORDS: [&str; 3] = ["image", "video", "audio"];
 const PROSE_WORDS_MIN: usize = 4;
 const PROSE_LETTERS_MIN: usize = 12;
 
-/// Renders other messages of the dialogue, with further variables.
-pub(super) type Render<'a, 't> = &'a dyn Fn(&[Value<'t>], &[(String, Value<'t>)]) -> Option<Rendered>;
-
 /// In the singular and in lower case.
 fn words(key: &str) -> Vec<String> {
     let mut spaced = String::new();
@@ -168,7 +165,7 @@ pub(super) fn check_rendering<'t>(
     dialogue: &Dialogue<'t>,
     whole: &Rendered,
     source: &str,
-    render: Render<'_, 't>,
+    render: &dyn Fn(&Dialogue<'t>) -> Option<Rendered>,
     ledger: &Ledger,
 ) -> Result<(), String> {
     let is_same =
@@ -176,7 +173,8 @@ pub(super) fn check_rendering<'t>(
     for variable @ (key, _) in dialogue.unread.iter().filter(|it| !it.0.is_empty() && source.contains(&it.0))
     {
         let is_own = dialogue::RESERVED_ARGUMENTS.contains(&key.as_str()) || key == "tools";
-        let with_it = render(&dialogue.messages, std::slice::from_ref(variable)).filter(|_| !is_own);
+        let variables = [&dialogue.variables[..], std::slice::from_ref(variable)].concat();
+        let with_it = render(&Dialogue { variables, ..dialogue.clone() }).filter(|_| !is_own);
         if with_it.is_some() && !is_same(with_it) {
             return Err(format!(
                 r#"has {key:?}, which the chat template reads; move it into "chat_template_kwargs", or remove it"#
@@ -185,14 +183,20 @@ pub(super) fn check_rendering<'t>(
     }
     let tools = dialogue::is_present(&dialogue.tools).then_some(("tools", &dialogue.tools));
     for (name, value) in dialogue.variables.iter().map(|(name, value)| (name.as_str(), value)).chain(tools) {
-        if !source.contains(name) {
+        // A flag that makes no difference may just be the template's default.
+        let mut without = dialogue.clone();
+        without.variables.retain(|it| it.0 != name);
+        if name == "tools" {
+            without.tools = Value::None;
+        }
+        if !source.contains(name) || matches!(value, Value::List(_)) && is_same(render(&without)) {
             let is_lost = |text: &&str| is_prose(text) && !whole.text.contains(text);
             if PASSAGE_KEYS.contains(&name) && texts(value).iter().any(is_lost) {
                 return Err(format!(
                     "has {name:?}, which the chat template leaves out; put them into a message, or remove that key"
                 ));
             }
-            ledger.ignore(format!("{}, which the chat template does not read", quoted(name)));
+            ledger.ignore(format!("{}, which the chat template does not print", quoted(name)));
         }
     }
     if dialogue.messages.iter().flat_map(thoughts).any(|it| !whole.text.contains(it.trim())) {
@@ -200,7 +204,8 @@ pub(super) fn check_rendering<'t>(
     }
     let further = BTreeSet::from_iter(dialogue.messages.iter().flat_map(further_keys));
     let is_unread = |keys: &[&str]| {
-        is_same(render(&Vec::from_iter(dialogue.messages.iter().map(|it| it.without(keys))), &[]))
+        let messages = dialogue.messages.iter().map(|it| it.without(keys)).collect();
+        is_same(render(&Dialogue { messages, ..dialogue.clone() }))
     };
     let are_all_unread = further.len() > 1 && is_unread(&Vec::from_iter(further.iter().copied()));
     for key in further.into_iter().filter(|key| are_all_unread || is_unread(&[key])) {

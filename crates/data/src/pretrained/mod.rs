@@ -34,6 +34,8 @@ pub(crate) struct Pretrained {
     pub tokens: BTreeMap<String, String>,
     pub chat_template: Option<String>,
     pub tool_use_template: Option<String>,
+    /// Whether transformers builds it anew by a class, and so reads its numbers as Python does.
+    pub has_class: bool,
 }
 
 impl Pretrained {
@@ -102,7 +104,14 @@ impl Pretrained {
             }
             files => files,
         };
-        Ok(Self { tokens: tokens.collect(), chat_template, tool_use_template, path, json })
+        Ok(Self {
+            tokens: tokens.collect(),
+            chat_template,
+            tool_use_template,
+            has_class: class.is_some(),
+            path,
+            json,
+        })
     }
 }
 
