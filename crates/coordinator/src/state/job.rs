@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::{Site, count_copies};
 use trimtab_checkpoint::{HostId, JobId};
-use trimtab_job::StepRecord;
+use trimtab_job::{JobSpec, StepRecord};
 use trimtab_replication::rule::Rule;
 
 use crate::inventory::Inventory;
@@ -247,6 +247,11 @@ impl JobEntry {
     }
 }
 
+/// Whether the time between two saves under one job file says what it should be under the other.
+fn is_paced_alike(one: &JobSpec, other: &JobSpec) -> bool {
+    one.save.mean_interval_steps() == other.save.mean_interval_steps() && one.parallelism == other.parallelism
+}
+
 impl State {
     pub(super) fn record_written(&mut self, id: &JobId, record: JobRecord, is_witnessed: bool) {
         self.register.note_change(id, self.jobs.get(id).map(|entry| &entry.record), &record);
@@ -262,6 +267,9 @@ impl State {
         if old.saved_step() != record.saved_step() {
             live.earlier_pins.push((old.saved_step(), Arc::downgrade(&std::mem::take(&mut live.pin))));
             live.earlier_pins.retain(|(_, pin)| pin.strong_count() > 0);
+        }
+        if !is_paced_alike(&old.submission.job.spec, &record.submission.job.spec) {
+            live.health.forget_pace();
         }
         // The files of a deleted job may go at once, since that may be what makes room.
         if record.submission.desired_state == DesiredState::Delete {

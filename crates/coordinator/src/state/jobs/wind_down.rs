@@ -203,7 +203,9 @@ impl Live {
 
     /// Until when a pause may still wait for finished work.
     pub fn pause_waits_until(&self) -> Option<Instant> {
-        let has_hope = !self.wind_down.has_nothing_to_save && self.health.stall.is_none();
+        // Hosts that are all slow alike still finish steps.
+        let advances = self.health.stall.as_ref().is_none_or(|stall| stall.waits_for == "all");
+        let has_hope = !self.wind_down.has_nothing_to_save && advances;
         self.wind_down.pause_asked_at.filter(|_| has_hope).map(|at| at + PAUSE_WAIT_MAX)
     }
 }
@@ -565,6 +567,31 @@ pub(crate) mod tests {
         entry.live.health.stall = Some(Stall { waits_for: "messages", host: None, reason: String::new() });
         let has_stalled = |age_s| entry.has_stalled_generation(start + Duration::from_secs(age_s));
         assert_eq!([40, 60].map(has_stalled), [false, true]);
+    }
+
+    #[test]
+    fn a_pause_waits_for_the_steps_of_a_job_that_is_late_but_advances() {
+        let waits = ["all", "disk"].map(|waits_for| {
+            let (now, mut live) = (Instant::now(), large_job(Instant::now()).live);
+            live.wind_down.pause_asked_at = Some(now);
+            live.health.stall = Some(Stall { waits_for, host: None, reason: String::new() });
+            live.pause_waits_until().is_some()
+        });
+        assert_eq!(waits, [true, false]);
+    }
+
+    #[test]
+    fn the_pace_of_saves_is_forgotten_when_they_get_more_steps() {
+        let paces = ["priority = 3", "save.every = 1000"].map(|setting| {
+            let (mut state, id) = (pool(), "j".parse().unwrap());
+            let JobEntry { record, live } = state.job(&id);
+            live.health.begin_generation(hosts(0..2).into_iter().zip(0..).collect(), false);
+            live.health.inherit_usual_step((0.1, 2));
+            let changed = record.with_job(submission(setting).job);
+            state.record_written(&id, changed, true);
+            state.jobs[&id].live.health.usual_step()
+        });
+        assert_eq!(paces, [Some((0.1, 2)), None]);
     }
 
     #[test]

@@ -40,6 +40,9 @@ struct Handover {
     /// leader begins to time them.
     #[serde(default)]
     usual_steps: BTreeMap<JobId, (f64, usize)>,
+    /// The steps in each of those saves, if there are several. The job file may have changed since.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    steps_per_save: BTreeMap<JobId, u64>,
     /// For each job with an interruption, its saved step and the Unix time at which the fault struck.
     #[serde(default)]
     faults: BTreeMap<JobId, (u64, f64)>,
@@ -73,6 +76,9 @@ impl Handover {
         });
         let usual_steps =
             state.jobs.iter().filter_map(|(id, entry)| Some((id.clone(), entry.live.health.usual_step()?)));
+        let usual_steps = BTreeMap::from_iter(usual_steps);
+        let intervals = usual_steps.keys().map(|id| (id.clone(), save_interval(&state.jobs[id])));
+        let steps_per_save = intervals.filter(|(_, steps)| *steps > 1).collect();
         let faults = state.jobs.iter().filter_map(|(id, JobEntry { record, live })| {
             let dated = live.interruption.as_ref().filter(|it| !it.is_undated || it.handed_over.is_some());
             let began_at = dated?.began_at(record.saved_step());
@@ -91,15 +97,20 @@ impl Handover {
             departures: state.departures.iter().filter(|it| !it.spot).cloned().collect(),
             jobs: running.collect(),
             policy: state.policy.snapshot(),
-            usual_steps: usual_steps.collect(),
+            usual_steps,
+            steps_per_save,
             faults: faults.take(CAUSES_MAX).collect(),
         }
     }
 }
 
+fn save_interval(entry: &JobEntry) -> u64 {
+    entry.record.submission.job.spec.save.mean_interval_steps().ceil() as u64
+}
+
 /// Takes up what the last leader left. The jobs must have been loaded.
 pub(crate) async fn load(store: &dyn MetaStore, state: &mut State, now_s: f64) -> Result<(), MetaStoreError> {
-    let Handover { jobs, policy, usual_steps, faults, lacked, set_aside, departures } =
+    let Handover { jobs, policy, usual_steps, steps_per_save, faults, lacked, set_aside, departures } =
         decode(store.get(KEY).await?.as_deref()).unwrap_or_default();
     state.policy.restore(policy);
     (state.inherited_set_aside, state.departures) = (set_aside, departures);
@@ -107,7 +118,10 @@ pub(crate) async fn load(store: &dyn MetaStore, state: &mut State, now_s: f64) -
     state.jobs.values_mut().for_each(|entry| entry.live.lacked = entry.live.lacked_in_handover.clone());
     for (id, Running { hosts, interruption }) in jobs {
         if let Some(entry) = state.jobs.get_mut(&id).filter(|entry| entry.record.wants_hosts()) {
-            usual_steps.get(&id).into_iter().for_each(|&usual| entry.live.health.inherit_usual_step(usual));
+            let is_current = steps_per_save.get(&id).copied().unwrap_or(1) == save_interval(entry);
+            if let Some(&usual) = usual_steps.get(&id).filter(|_| is_current) {
+                entry.live.health.inherit_usual_step(usual);
+            }
             let cause = interruption.unwrap_or_else(|| CHANGE_OF_LEADER.into());
             let handed_over = faults.get(&id).and_then(|&(step, at_s)| {
                 Some((step, Instant::now().checked_sub(Duration::try_from_secs_f64(now_s - at_s).ok()?)?))
