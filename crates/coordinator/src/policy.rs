@@ -76,6 +76,8 @@ pub struct Claim {
     pub user: String,
     /// Those of its owner.
     pub limits: Limits,
+    /// The hosts that all its owner's jobs have, whether or not they still want them.
+    pub user_hosts: usize,
     /// The hosts that it gets before any user's share.
     pub reserved_hosts: usize,
     /// The room that it has taken so far.

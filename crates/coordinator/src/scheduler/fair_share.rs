@@ -187,8 +187,12 @@ impl Policy for FairShare {
         claims.retain(|claim| !answers.contains_key(&claim.id));
 
         let indices: BTreeMap<&HostId, usize> = offers.iter().map(|offer| &offer.id).zip(0..).collect();
-        let mut indexed: Vec<_> =
-            claims.iter().map(|claim| index(claim, &self.sizes[&claim.id], offers, &indices)).collect();
+        let mut claimed = BTreeMap::<&str, usize>::new();
+        claims.iter().for_each(|claim| *claimed.entry(&claim.user).or_default() += claim.hosts_had);
+        let mut indexed = Vec::from_iter(claims.iter().map(|claim| schedule::Claim {
+            user_hosts_elsewhere: claim.user_hosts.saturating_sub(claimed[claim.user.as_str()]),
+            ..index(claim, &self.sizes[&claim.id], offers, &indices)
+        }));
         let hosts: Vec<_> = offers.iter().map(host).collect();
         let mut in_backoff = Vec::from_iter((0..hosts.len()).filter(|&host| hosts[host].is_in_backoff));
         in_backoff.sort_by_key(|&host| offers[host].backoff);
@@ -294,6 +298,7 @@ fn index(
         user: claim.user.clone(),
         weight: claim.limits.weight(),
         user_cap: claim.limits.max_hosts,
+        user_hosts_elsewhere: 0,
         reserved: claim.reserved_hosts,
         hosts_had: claim.hosts_had,
         priority: claim.job.spec.priority.into(),
@@ -343,6 +348,7 @@ pub(super) mod tests {
             id,
             user: "ada".into(),
             limits: Default::default(),
+            user_hosts: 0,
             reserved_hosts: 0,
             disk: Default::default(),
             job,
@@ -393,18 +399,33 @@ pub(super) mod tests {
         assert!(memory_without_reserve(&job, 3).bytes(1) <= whole.0 && !runs(&[whole; 3]));
     }
 
-    #[test]
-    fn a_long_queue_is_sized_a_part_at_a_time_but_running_and_small_jobs_at_once() {
-        let (small, mut deep) = (job(1024, 2), job(1024, 2));
-        deep.spec.model.layers = 256;
-        let offer = |id: &str| Offer {
+    pub fn offer(id: &str) -> Offer {
+        Offer {
             id: id.parse().unwrap(),
             domain: id.into(),
             memory_bytes: 1 << 40,
             threads: 1,
             free_bytes: None,
             backoff: None,
-        };
+        }
+    }
+
+    #[test]
+    fn the_hosts_of_a_job_that_is_being_stopped_count_toward_its_users_cap() {
+        let granted = [2, 0].map(|user_hosts| {
+            let mut next = Claim { user_hosts, ..claim("next".into(), &job(1024, 2), Vec::new()) };
+            next.limits.max_hosts = Some(2);
+            let grants =
+                FairShare::default().decide(Duration::ZERO, &[next], &["a", "b", "c", "d"].map(offer));
+            grants.into_values().map(|grant| grant.hosts.len()).sum::<usize>()
+        });
+        assert_eq!(granted, [0, 2]);
+    }
+
+    #[test]
+    fn a_long_queue_is_sized_a_part_at_a_time_but_running_and_small_jobs_at_once() {
+        let (small, mut deep) = (job(1024, 2), job(1024, 2));
+        deep.spec.model.layers = 256;
         let offers = ["a", "b"].map(offer);
         let mut claims =
             Vec::from_iter((0..40).map(|number| claim(format!("deep{number}"), &deep, Vec::new())));

@@ -157,7 +157,7 @@ impl History {
             grants.iter().zip(&shares.deserved).map(|(it, &due)| it.hosts.len().max(due)).sum();
         for queue in queues() {
             let Claim { user, weight, .. } = &claims[queue[0]];
-            let unreserved = |&job: &usize| grants[job].hosts.len().saturating_sub(shares.reserved[job]);
+            let unreserved = |&job: &usize| grants[job].hosts.len().saturating_sub(claims[job].reserved);
             let hosts: usize = queue.iter().map(unreserved).sum();
             if waits(queue) {
                 self.accounts

@@ -9,6 +9,7 @@
 //! - A job has no hosts, or between `min_hosts` and `hosts_wanted`. One with fewer than it wants has a reason.
 //! - A job loses a host only to another job, and only once it has settled since its last change, or if it can run on
 //!   and the other would stop for a lost host. Only its user's cap can take one that no job is ready for.
+//! - A job gets no more hosts by a reservation than were ordered, whatever its job file says.
 //! - A user's jobs never have more hosts than the user's cap, counting those that they are still giving up.
 //! - History only tunes fairness. A new leader takes up the users' recent use, and nothing but fairness suffers if that is lost.
 
@@ -75,6 +76,8 @@ pub(crate) struct Claim {
     pub weight: f64,
     /// The most hosts that all jobs of that user may have.
     pub user_cap: Option<usize>,
+    /// The hosts that this user's jobs still have although they are no claims, such as one that is saving its last step.
+    pub user_hosts_elsewhere: usize,
     /// The hosts that it gets before any user's share.
     pub reserved: usize,
     /// How many hosts it is running on, with those that it has only until its next saved step.

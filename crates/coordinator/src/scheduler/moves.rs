@@ -99,28 +99,30 @@ impl<'a> Round<'a> {
 
     /// How many more hosts its user's cap allows the job. `is_backfill` leaves room for what the user's other jobs deserve.
     fn room_within_cap(&self, job: usize, is_backfill: bool) -> usize {
-        let Claim { user, user_cap: Some(cap), .. } = &self.claims[job] else { return usize::MAX };
+        let Claim { user, user_cap: Some(cap), user_hosts_elsewhere, .. } = &self.claims[job] else {
+            return usize::MAX;
+        };
         let taken = |&other: &usize| {
             let deserved = if is_backfill { self.shares.deserved[other] } else { 0 };
             self.given[other].len().max(self.claims[other].hosts_had).max(deserved)
         };
         let others: usize = self.capped[user.as_str()].iter().filter(|&&other| other != job).map(taken).sum();
-        cap.saturating_sub(others + self.given[job].len())
+        cap.saturating_sub(user_hosts_elsewhere + others + self.given[job].len())
     }
 
     fn start(&mut self, job: usize, has_lost_hosts: bool) {
         let held = self.given[job].len();
         let needed = self.claims[job].min_hosts - held;
         let room = self.room_within_cap(job, false);
-        let mut offer = self.offer(job, (self.shares.deserved[job] - held).min(room));
-        if offer.len() < needed && self.has_scarce_hosts(job) {
-            self.add_scarce_hosts(job, needed, &mut offer);
-        }
+        let wanted = (self.shares.deserved[job] - held).min(room);
+        let mut offer = self.offer(job, wanted);
+        let replacements = self.add_traded_hosts(job, wanted, &mut offer);
+        self.add_scarce_hosts(job, needed, &mut offer);
         if has_lost_hosts {
             self.add_unsettled_hosts(job, needed, &mut offer);
         }
         if offer.len() >= needed && room >= needed {
-            self.accept(job, &offer);
+            self.trade(job, &offer, &replacements);
         } else if self.shares.reserved[job] > 0 || self.shares.queues.iter().any(|queue| queue[0] == job) {
             // These hosts are reserved. A backfilled job would have to settle first, and this job might never
             // find enough hosts free at once.
@@ -138,7 +140,10 @@ impl<'a> Round<'a> {
         if held < self.claims[job].min_hosts || short == 0 || !may_change {
             return;
         }
-        self.accept(job, &self.offer(job, short));
+        let mut offer = self.offer(job, short);
+        let replacements = self.add_traded_hosts(job, short, &mut offer);
+        self.add_scarce_hosts(job, self.shares.reserved[job].saturating_sub(held).min(short), &mut offer);
+        self.trade(job, &offer, &replacements);
     }
 
     /// Gives a job idle hosts beyond what it deserves.
@@ -195,9 +200,49 @@ impl<'a> Round<'a> {
         self.shares.suitable[job] - self.claims[job].last_resorts.len() < trusted
     }
 
-    /// Shares treat all hosts as equal. A job that only some hosts suit may also take those from jobs behind
-    /// it.
+    /// Shares treat all hosts as equal. A job that only some hosts suit may have those of any settled job that can move to idle
+    /// ones. Returns the idle hosts, each with the job that gets it.
+    fn add_traded_hosts(
+        &self,
+        job: usize,
+        wanted: usize,
+        offer: &mut Vec<(usize, Option<usize>)>,
+    ) -> Vec<(usize, usize)> {
+        let (claim, mut replacements) = (&self.claims[job], Vec::new());
+        if offer.len() >= wanted || self.idle.is_empty() {
+            return replacements;
+        }
+        // A host that is left out for a fault is pressed on another job only if this one could not run at all.
+        let cannot_run = self.given[job].len() + offer.len() < claim.min_hosts && !claim.has_full_disks;
+        let is_of_no_use = |&host: &usize| {
+            let Host { room, is_in_backoff, .. } = self.hosts[host];
+            let lacks_memory = room.memory_bytes < claim.need.memory.bytes(room.threads);
+            !is_in_backoff && (lacks_memory || cannot_run && claim.avoid.contains(&host))
+        };
+        let is_offered = |host: usize| offer.contains(&(host, None));
+        let mut spare =
+            Vec::from_iter(self.idle.iter().copied().filter(|it| is_of_no_use(it) && !is_offered(*it)));
+        let can_move =
+            |&&giver: &&usize| giver != job && self.may_change[giver] && self.shares.deserved[giver] > 0;
+        for &giver in self.order.iter().rev().filter(can_move) {
+            for host in self.suitable_in(giver, job) {
+                if offer.len() >= wanted || offer.contains(&(host, Some(giver))) {
+                    continue;
+                }
+                let suits = |&other: &usize| self.claims[giver].suits(other, &self.hosts[other]);
+                let Some(place) = spare.iter().position(suits) else { break };
+                replacements.push((spare.remove(place), giver));
+                offer.push((host, Some(giver)));
+            }
+        }
+        replacements
+    }
+
+    /// If that is not enough, it may take such hosts from the jobs behind it.
     fn add_scarce_hosts(&self, job: usize, needed: usize, offer: &mut Vec<(usize, Option<usize>)>) {
+        if offer.len() >= needed || !self.has_scarce_hosts(job) {
+            return;
+        }
         let claim = &self.claims[job];
         // Such a job would be moved onto the very disks that are full.
         let would_change_places = |giver: usize| {
@@ -236,6 +281,11 @@ impl<'a> Round<'a> {
             .filter(move |&host| self.claims[job].suits(host, &self.hosts[host]))
     }
 
+    fn trade(&mut self, job: usize, offer: &[(usize, Option<usize>)], replacements: &[(usize, usize)]) {
+        replacements.iter().for_each(|&(host, giver)| self.accept(giver, &[(host, None)]));
+        self.accept(job, offer);
+    }
+
     fn accept(&mut self, job: usize, offer: &[(usize, Option<usize>)]) {
         let taken = BTreeSet::from_iter(offer.iter().map(|(host, _)| host));
         for giver in BTreeSet::from_iter(offer.iter().map(|(_, giver)| *giver)) {
@@ -254,7 +304,7 @@ impl<'a> Round<'a> {
     }
 
     fn into_grants(self) -> Vec<Grant> {
-        let mut reasons = Reason::of_all(self.shares, self.claims, &self.given, self.hosts.len()).into_iter();
+        let mut reasons = Reason::of_all(self.shares, self.claims, &self.given, self.hosts).into_iter();
         let grant = |(mut hosts, claim): (Vec<usize>, &Claim)| {
             if hosts != claim.held {
                 let places = BTreeMap::from_iter(claim.held.iter().zip(0..));

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
 
-use super::Claim;
 use super::shares::Shares;
+use super::{Claim, Host};
 
 /// Why a job has fewer hosts than it wants.
 #[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]
@@ -33,6 +33,10 @@ pub(crate) enum Reason {
     #[display("needs at least {needed} hosts, and {reserved} of the pool's are reserved for other jobs")]
     BehindReservations { needed: usize, reserved: usize },
     #[display(
+        "needs at least {needed} hosts, and takes turns with other jobs since only {reserved} are reserved for it"
+    )]
+    AboveReservation { needed: usize, reserved: usize },
+    #[display(
         "needs at least {needed} hosts, and this user's --max-hosts is {cap}; an administrator can raise it"
     )]
     AboveHostCap { needed: usize, cap: usize },
@@ -57,7 +61,7 @@ impl Reason {
         shares: &Shares,
         claims: &[Claim],
         given: &[Vec<usize>],
-        usable: usize,
+        pool: &[Host],
     ) -> Vec<Option<Self>> {
         let mut places = vec![None; claims.len()];
         for (users_ahead, queue) in shares.queues.iter().enumerate() {
@@ -70,11 +74,22 @@ impl Reason {
         for (claim, hosts) in claims.iter().zip(given).filter(|(claim, _)| claim.user_cap.is_some()) {
             *hosts_by_user.entry(&claim.user).or_default() += hosts.len();
         }
-        let reserved = shares.reserved.iter().sum();
+        let (reserved, usable) = (shares.reserved.iter().sum(), pool.len());
+        let reservations = Vec::from_iter((0..claims.len()).filter(|&job| shares.reserved[job] > 0));
+        // Shares treat all hosts as equal, but reservations may have taken the only ones that suit a job.
+        let lacks_unreserved_hosts = |job: usize| {
+            let suitable_in =
+                |other: usize| given[other].iter().filter(|&&it| claims[job].suits(it, &pool[it])).count();
+            let others = reservations.iter().filter(|&&other| other != job);
+            let taken: usize = others.map(|&other| suitable_in(other).min(shares.reserved[other])).sum();
+            shares.suitable[job] < taken + claims[job].min_hosts
+        };
         let reason = |(job, claim): (usize, &Claim)| {
             let (hosts, wanted, needed) = (given[job].len(), claim.hosts_wanted, claim.min_hosts);
             let suitable = shares.suitable[job];
-            let (cap, all) = claim.user_cap.map_or((usize::MAX, 0), |cap| (cap, hosts_by_user[&*claim.user]));
+            let (cap, all) = claim.user_cap.map_or((usize::MAX, 0), |cap| {
+                (cap, hosts_by_user[&*claim.user] + claim.user_hosts_elsewhere)
+            });
             Some(match places[job] {
                 _ if hosts == wanted => return None,
                 _ if needed > cap => Self::AboveHostCap { needed, cap },
@@ -86,7 +101,13 @@ impl Reason {
                 None if usable < needed => Self::PoolTooSmall { needed, usable },
                 None => Self::TooFewSuitable { needed, suitable },
                 Some(_) if shares.is_shut_out[job] => Self::BehindReservations { needed, reserved },
-                Some(_) if shares.deserved[job] > 0 => Self::HostsOnTheirWay { needed },
+                Some(_) if shares.deserved[job] > 0 => match lacks_unreserved_hosts(job) {
+                    true => Self::BehindReservations { needed, reserved },
+                    false => Self::HostsOnTheirWay { needed },
+                },
+                Some(_) if (1..needed).contains(&claim.reserved) => {
+                    Self::AboveReservation { needed, reserved: claim.reserved }
+                }
                 Some((users, 0)) => Self::BehindUsers { needed, users },
                 Some((_, jobs)) => Self::BehindOwnJobs { jobs },
             })

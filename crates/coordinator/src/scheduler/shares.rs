@@ -118,8 +118,8 @@ impl Shares {
         let jobs = users.flat_map(|(user, queue)| queue.iter().map(move |&job| (job, user)));
         for (job, user) in BTreeMap::from_iter(jobs.filter(|&(job, _)| claims[job].reserved > 0)) {
             let claim = &claims[job];
-            let count = claim.reserved.clamp(claim.min_hosts, self.most(claims, job).max(claim.min_hosts));
-            let count = count.min(left.most_for(user, claim));
+            // Its owner sets `min_hosts`, so a job that needs more than its reservation takes turns like any other.
+            let count = claim.reserved.min(self.most(claims, job)).min(left.most_for(user, claim));
             if count >= claim.min_hosts && left.take(user, claim, count) {
                 (self.deserved[job], self.reserved[job]) = (count, count);
             }

@@ -56,6 +56,7 @@ impl Pool {
             user: user.into(),
             weight: 1.0,
             user_cap: None,
+            user_hosts_elsewhere: 0,
             reserved: 0,
             hosts_had: 0,
             priority: 0,

@@ -69,6 +69,58 @@ fn a_reservation_is_taken_from_others_survives_a_loss_and_is_named_to_those_who_
 }
 
 #[test]
+fn a_job_that_needs_more_than_its_reservation_takes_turns() {
+    let mut pool = Pool::new(4);
+    let (whole, other) = (pool.submit("ada", 4, 4), pool.submit("bo", 2, 2));
+    pool.jobs[whole].claim.reserved = 2;
+    let mut was_told = false;
+    for _ in 0..3600 {
+        pool.run(1);
+        was_told |= reason(&pool, whole) == Some(Reason::AboveReservation { needed: 4, reserved: 2 });
+    }
+    let times_s =
+        [whole, other].map(|job| pool.jobs[job].host_seconds / pool.jobs[job].claim.min_hosts as f64);
+    assert!(was_told && times_s.iter().all(|&time_s| time_s > 1200.0), "{times_s:?}");
+}
+
+/// So many large hosts, and then small ones. A modest job has settled on the first two.
+fn hosts_of_two_sizes(large: usize, small: usize, reserved: usize) -> (Pool, usize) {
+    let mut pool = Pool::new(large + small);
+    pool.hosts[..large].iter_mut().for_each(|host| host.room.memory_bytes = 64 << 30);
+    let modest = pool.submit("bo", 2, 2);
+    (pool.jobs[modest].claim.held, pool.jobs[modest].claim.reserved) = (vec![0, 1], reserved);
+    pool.run(20);
+    (pool, modest)
+}
+
+fn hungry(pool: &mut Pool, user: &str, wanted: usize, reserved: usize) -> usize {
+    let job = pool.submit(user, 2, wanted);
+    pool.jobs[job].claim.need.memory = trimtab_job::placement::MemoryNeed::new(|_| 32 << 30);
+    pool.jobs[job].claim.reserved = reserved;
+    job
+}
+
+#[test]
+fn a_job_moves_to_idle_hosts_that_suit_it_if_another_needs_its_large_ones() {
+    for (large, reserved_for_modest, reserved) in [(4, 0, 4), (4, 0, 0), (4, 2, 4), (2, 2, 0)] {
+        let (mut pool, modest) = hosts_of_two_sizes(large, 2, reserved_for_modest);
+        let job = hungry(&mut pool, "ada", large, reserved);
+        pool.run(600);
+        assert_eq!([job, modest].map(|job| (pool.held(job), pool.jobs[job].changes)), [(large, 1), (2, 1)]);
+    }
+}
+
+#[test]
+fn a_reservation_takes_large_hosts_from_a_job_that_has_no_others() {
+    let (mut pool, other) = hosts_of_two_sizes(4, 2, 0);
+    pool.jobs[other].claim.need.memory = trimtab_job::placement::MemoryNeed::new(|_| 32 << 30);
+    let job = hungry(&mut pool, "ada", 4, 4);
+    pool.run(600);
+    assert_eq!([job, other].map(|job| pool.held(job)), [4, 0]);
+    assert_eq!(reason(&pool, other), Some(Reason::BehindReservations { needed: 2, reserved: 4 }));
+}
+
+#[test]
 fn a_cap_holds_in_an_idle_pool_and_a_higher_priority_still_goes_first() {
     let mut pool = Pool::new(16);
     let low = pool.submit("ada", 2, 16);
@@ -109,6 +161,26 @@ fn a_small_job_does_not_keep_a_heavy_user_and_the_pool_idle_for_days() {
 }
 
 proptest! {
+    #[test]
+    fn a_reservation_is_met_and_all_comes_to_rest_on_hosts_of_two_sizes(
+        small in 0..6_usize,
+        others in prop::collection::vec((any::<bool>(), 2..6_usize, 0..8_u64), 0..3),
+        reserved in 2..=6_usize,
+    ) {
+        let (mut pool, _) = hosts_of_two_sizes(6 + 2 * others.len() + 2, small, 0);
+        for (user, (is_hungry, wanted, wait)) in others.into_iter().enumerate() {
+            let user = user.to_string();
+            if is_hungry { hungry(&mut pool, &user, wanted, 0) } else { pool.submit(&user, 2, wanted) };
+            pool.run(wait);
+        }
+        let job = hungry(&mut pool, "ada", reserved, reserved);
+        pool.run(120);
+        let changes = |pool: &Pool| Vec::from_iter(pool.jobs.iter().map(|job| job.changes));
+        let settled = changes(&pool);
+        pool.run(120);
+        prop_assert_eq!((pool.held(job), changes(&pool)), (reserved, settled));
+    }
+
     /// The model checks the caps in every round.
     #[test]
     fn every_job_within_its_cap_ends(

@@ -207,6 +207,11 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
         }
     }
     let (mut claims, census) = (Vec::new(), state.disk_census());
+    let hosts_had = |live: &Live| live.grant.len().max(live.inherited.len());
+    let mut hosts_by_user = BTreeMap::<&str, usize>::new();
+    for JobEntry { record, live } in state.jobs.values().filter(|entry| hosts_had(&entry.live) > 0) {
+        *hosts_by_user.entry(&record.submission.user).or_default() += hosts_had(live);
+    }
     for (id, entry @ JobEntry { record, live }) in &state.jobs {
         if entry.may_run(now) && has_holders(state, entry, |_| true) {
             let left_out = live.left_out();
@@ -217,6 +222,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 id: id.clone(),
                 user: record.submission.user.clone(),
                 limits: state.register.sharing.limits(&record.submission.user),
+                user_hosts: hosts_by_user.get(record.submission.user.as_str()).copied().unwrap_or(0),
                 reserved_hosts: state.register.sharing.reserved_hosts(id),
                 disk: census.of(entry),
                 job: record.submission.job.clone(),
@@ -227,7 +233,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 is_stalled: live.health.stall.is_some(),
                 has_full_disks: live.full_disks.reasons().next().is_some(),
                 held: held.into_iter().filter(usable).cloned().collect(),
-                hosts_had: live.grant.len().max(live.inherited.len()),
+                hosts_had: hosts_had(live),
                 hosts_known: state.hosts.len().max(state.expected_hosts),
                 avoid: left_out
                     .into_keys()
