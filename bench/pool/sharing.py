@@ -47,7 +47,7 @@ class SharingTrial:
         envs = [self.add_user(user, "--weight", weight) for user, weight in WEIGHTS.items()]
         greedy = self.add_user("greedy", "--weight", 1000, "--max-hosts", HOST_CAP)
         estimate = self.cluster.command("submit", self.job_file(5), "--hosts", 2, "--dry-run")[0]
-        self.disk_cap = 4 * estimate["wanted"]["disk_used_bytes"]
+        self.disk_cap = 2 * estimate["counted_disk_bytes"]
         hoarder = self.add_user(
             "hoarder", "--weight", 1000, "--max-hosts", 2, "--max-disk-gib", self.disk_cap / 2**30
         )

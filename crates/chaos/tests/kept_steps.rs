@@ -72,3 +72,14 @@ fn the_saved_step_stays_kept_when_fewer_steps_are_to_be_kept() {
         cluster.verify("job");
     });
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "names every kept step")]
+fn a_manifest_does_not_grow_with_the_steps_that_were_kept_before_it() {
+    Simulator::new().unwrap().run_script(0, &scenario(), &["save.keep_every=1"], |cluster| {
+        pause_after(cluster, 50);
+        let [early, late] = [5, 50].map(|step| manifest(cluster, step).1.kept.len());
+        assert!(late < 5 * early, "it names every kept step: {early} and then {late}");
+    });
+}

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use trimtab_chaos::nemesis::{Disruption, Layout, Order, Testbed};
 use trimtab_chaos::sim::{Scenario, Scripted, Simulator};
 use trimtab_checkpoint::sabotage::{Bug, plant};
+use trimtab_coordinator::Leader;
 use trimtab_job::placement::footprint;
 
 const DISK_BYTES: u64 = 2 << 20;
@@ -127,6 +128,30 @@ fn shard_bytes_after_a_loss(
         save_until(cluster, 12);
     });
     [peak.get(), estimate]
+}
+
+/// The archive is such a reader.
+#[test]
+fn a_job_goes_on_beside_a_reader_in_the_room_that_a_pool_with_an_archive_asks_for() {
+    let simulator = Simulator::new().unwrap();
+    for snapshot_every in [1, 2, 8] {
+        let mut scenario =
+            Scenario { hosts_wanted: 4, snapshot_every: Some(snapshot_every), ..Scenario::clean(0) };
+        scenario.layout = Layout { host_count: 4, racks: 4, copies: 2, ..scenario.layout };
+        let model = ["model.experts=24", "model.expert_width=256"];
+        let settings = [&model[..], &["save.keep_every=0", "save.rollback_share=0", "eval.every=0"]].concat();
+        simulator.run_script(0, &scenario, &settings, |cluster| {
+            cluster.wait_until("steps are saved", |it| it.committed_step() >= Some(10));
+            let before = cluster.job("job").unwrap();
+            let mut job = trimtab_job::Job::clone(&before.submission.job);
+            job.spec.steps = 50;
+            cluster.set_disk_capacity(footprint(&job, 4).disk_needed_bytes(true));
+            let open = async |leader: Leader| leader.open(&"job".parse().unwrap(), None).await;
+            let _reader = cluster.ask(10_000, open).unwrap();
+            cluster.wait_until("more steps are saved", |it| it.committed_step() >= Some(35));
+            assert_eq!(cluster.job("job").unwrap().generation, before.generation, "{snapshot_every}");
+        });
+    }
 }
 
 #[test]

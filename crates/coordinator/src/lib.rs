@@ -51,7 +51,7 @@ pub use api::view::{HostState, HostView, JobState, JobView, Recovering};
 pub use config::CoordinatorConfig;
 pub use error::LeaderError;
 pub use marks::{Marks, SuspectSteps};
-pub use policy::{Claim, DiskUse, Grant, Limits, LimitsChange, Offer, Policy};
+pub use policy::{Claim, DiskUse, FIRST_ADMIN, Grant, Limits, LimitsChange, Offer, Policy};
 pub use record::{CachedFile, DesiredState, Recovery, Saved, StopMarker, Submission};
 pub use scheduler::fair_share::{FairShare, fewest_hosts, hosts_wanted};
 pub use server::{Role, serve};

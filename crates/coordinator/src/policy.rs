@@ -57,15 +57,22 @@ impl LimitsChange {
 /// How much of the stable hosts' disks a job and its owner take.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DiskUse {
-    /// The job's files.
-    pub job_bytes: u64,
-    /// Those of all its owner's jobs.
+    /// The files that the job has written itself.
+    pub written_bytes: u64,
+    /// Its saved step when those were counted.
+    pub counted_step: u64,
+    /// The files of all its owner's jobs.
     pub user_bytes: u64,
-    /// The free space and the size of all those disks, if the owner must leave some of that to others.
+    /// The room that other users have left, and the size of all those disks, if the owner must leave some of that to others.
     pub shared: Option<(u64, u64)>,
-    /// Whether spot hosts keep one copy.
-    pub has_spot_hosts: bool,
+    /// How many stable hosts can keep a copy.
+    pub stable_hosts: usize,
+    /// How many of those train, if the pool has spot hosts too.
+    pub stable_trainers: Option<usize>,
 }
+
+/// The user whose token the servers are started with.
+pub const FIRST_ADMIN: &str = "admin";
 
 /// A job that wants hosts.
 #[derive(Clone, Debug)]
@@ -88,6 +95,8 @@ pub struct Claim {
     pub submitted_at: f64,
     /// The newest saved step.
     pub saved_step: u64,
+    /// The step with which it came to the pool, as a fork or from the archive.
+    pub first_step: u64,
     /// Whether the disks hold some of its state, saved or not.
     pub has_state: bool,
     /// Until it saves another, this grows with each generation that fails and each order, since an order may restart it.
@@ -134,7 +143,7 @@ pub struct Grant {
     pub memory: MemoryNeed,
     /// The size of all its chunks, if that is known.
     pub state_bytes: Option<u64>,
-    /// What its files are expected to take on all stable hosts together.
+    /// What it may still add to the files that were counted, on all stable hosts together.
     pub disk_bytes: u64,
     /// Why it has fewer than it wants.
     pub reason: Option<String>,

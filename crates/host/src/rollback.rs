@@ -11,10 +11,9 @@ use std::ops::RangeInclusive;
 
 use trimtab_checkpoint::files::FileId;
 use trimtab_checkpoint::saved::Manifest;
-use trimtab_job::placement::ROLLBACK_STEPS_MAX;
+use trimtab_job::placement::{ROLLBACK_INTERVAL_STEPS as INTERVAL_STEPS, ROLLBACK_STEPS_MAX};
 use trimtab_job::{JobSpec, Spike};
 
-const INTERVAL_STEPS: u64 = 100;
 /// A spike builds up for a while before the loss shows it.
 const MARGIN_STEPS: u64 = 20;
 

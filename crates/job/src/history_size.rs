@@ -35,6 +35,22 @@ const SEALED_BYTES_PER_SOURCE: u64 = 4;
 const SEALED_BYTES_PER_HELDOUT_LOSS: u64 = size_of::<f64>() as u64;
 
 impl JobSpec {
+    /// The step from which the job goes on. Those up to it are its parent's.
+    pub(crate) fn first_step(&self) -> u64 {
+        self.fork.as_ref().map_or(0, |fork| fork.step.min(self.steps))
+    }
+
+    /// The steps that it computes itself, or one if there are none.
+    pub(crate) fn own_steps(&self) -> u64 {
+        (self.steps - self.first_step()).max(1)
+    }
+
+    /// How many of those `save.keep_every` keeps.
+    pub(crate) fn own_kept_steps(&self) -> u64 {
+        let kept = |step: u64| step.checked_div(self.save.keep_every).unwrap_or(0);
+        kept(self.steps) - kept(self.first_step())
+    }
+
     /// One copy of the records of all the job's steps on `hosts` hosts. Of the last `unsealed_bytes` none is sealed.
     /// A record has figures for each of the data's `sources`, whether or not the mixture names it.
     pub fn records_bytes(&self, hosts: usize, sources: &[&str], unsealed_bytes: u64) -> u64 {
@@ -66,7 +82,7 @@ impl JobSpec {
     /// The drops that the capacity forces in all the job's steps, with their copies.
     pub fn forced_drops_disk_bytes(&self, hosts: usize) -> u64 {
         let step_bytes = self.assignments_per_host(1) as f64 * self.forced_drop_share() * FORCED_DROP_BYTES;
-        (step_bytes * self.steps as f64 * self.save.copies.min(hosts) as f64) as u64
+        (step_bytes * self.own_steps() as f64 * self.save.copies.min(hosts) as f64) as u64
     }
 
     /// The room that a job must find to be started: what its forced drops and its first records take on the fullest of `hosts` hosts, copies for others included.
@@ -76,8 +92,8 @@ impl JobSpec {
             (self.assignments_per_host(hosts) as f64 * self.forced_drop_share() * FORCED_DROP_BYTES) as u64;
         let usual = self.record_bytes(hosts) + copies * self.drop_bytes(hosts).saturating_sub(forced);
         (copies * forced)
-            .saturating_mul(self.steps)
-            .saturating_add(usual * self.steps.min(USUAL_HISTORY_STEPS_MAX))
+            .saturating_mul(self.own_steps())
+            .saturating_add(usual * self.own_steps().min(USUAL_HISTORY_STEPS_MAX))
     }
 
     /// The memory that history takes on such a host while it waits for the next saved step, and is then written.

@@ -287,6 +287,12 @@ pub struct Estimate {
     /// The room that all stable hosts together need.
     #[serde(default)]
     pub stable_disk_bytes: u64,
+    /// The same in a pool with an archive, which holds on to the steps that it copies.
+    #[serde(default)]
+    pub stable_disk_with_archive_bytes: u64,
+    /// What it counts toward its owner's cap on disk: all copies of its files, at their most.
+    #[serde(default)]
+    pub counted_disk_bytes: u64,
     /// What lost hosts would cost, if some are spot hosts.
     #[serde(default)]
     pub churn: Option<Churn>,
@@ -410,6 +416,9 @@ pub struct HostNeeds {
     pub memory_bytes: u64,
     /// Free disk space on each, copies included.
     pub disk_bytes: u64,
+    /// The same in a pool with an archive.
+    #[serde(default)]
+    pub disk_with_archive_bytes: u64,
     /// The most that the job's files are expected to take on each.
     #[serde(default)]
     pub disk_used_bytes: u64,

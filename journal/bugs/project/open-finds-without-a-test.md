@@ -11,16 +11,12 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 | TF2 | In a pool of two, an order that got 503 is shown as confirmed, and later goes back. | Seeds 88040 and 88315 of 400 show the like for a token. The fallback to the head in `find_confirmed` is suspected. |
 | Ballots | A server on another store that has got its ballot may write to one disk beside a live leader. | This is from reading. Disks enforce no promise, and the exhaustive model has one term at a time. |
 | TA4 | `Trimtab-Revision` gives no 409 after the whole pool was rolled back. | It was not run again under ballots. |
-| TA2 | One spot host halves a job's estimate although both copies go to stable hosts, so a user passes a cap on disk. | `placement/saving.rs` spreads the copies over all hosts. |
 | TC3 | After a prune, a restored job is not marked for a host that its first pool finds faulty later. | [Its fix was undone](../archive/tc3-a-prune-before-a-finding.md). |
 
 ## Not yet worked on
 
 | Ids | Subject |
 |---|---|
-| CN1, CN17, RC1, RC2, RC16 | An owner can enlarge a reservation, and one is not met on hosts of two sizes. |
-| CN2, CN6, CN9, CN10, CN12, CN13, RC3, RC6 to RC9 | Forks, equal files, more copies and revoked users pass the bounds on disk, and sound jobs wait for good. |
-| OP4, OP5 | An admitted job stalls while it is archived, or at its last step. |
 | OP7 to OP11 | The fleet guide's commands on Slurm, a prune's leftovers, and a dry run that upgrades a pool. |
-| CN3, CN19, DH1 to DH7 | A sound job is shown as stalled after `save.every` is raised, and the figures of progress and of changes are wrong. |
-| MA1, MA2, MA6, MA7 | Experts serve late on 128 machines. |
+| CN19, DH1 to DH7 | The figures of progress and of changes are wrong. |
+| MA1, MA2, MA7 | Experts serve late on 128 machines. |

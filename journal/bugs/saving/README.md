@@ -138,3 +138,5 @@
 | [Unheard notice](a-notice-that-the-leader-had-not-heard.md) | A leaver was let go onto a partner whose notice was still on its way. |
 | [Idle links](links-that-idled-or-sent-twice.md) | A leaver's link idled, or carried the wrong thing. |
 | [TK3](tk3-a-hand-over-waited-for-each-sync.md) | A hand-over waited for each of its receivers' syncs. |
+| [OP4, OP5](op4-op5-admitted-jobs-that-stood-still.md) | An admitted job stood still while it was archived, or at its last step. |
+| [Kept steps](manifests-grow-with-the-kept-steps.md) | The manifests of kept steps grow with the square of their number. |

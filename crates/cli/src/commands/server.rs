@@ -142,7 +142,10 @@ async fn serve(args: Args) -> Outcome {
         data_roots: data_roots.clone(),
         store: store.clone(),
         endpoint,
-        policy: Box::new(|| Box::new(FairShare::sizing_on_threads())),
+        policy: {
+            let has_archive = args.archive.is_some();
+            Box::new(move || Box::new(FairShare::sizing_on_threads().with_archive(has_archive)))
+        },
         platform: Platform::REAL,
         seal_bytes: SEAL_BYTES,
     };

@@ -12,6 +12,7 @@ mod budgets;
 mod changed_flags;
 mod cluster;
 mod confirmed_jobs;
+mod disk_bounds;
 mod etcd;
 mod evaluation;
 mod folders;

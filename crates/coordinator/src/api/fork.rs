@@ -30,6 +30,7 @@ use trimtab_protocol::replay::encode_job;
 use crate::api::import::too_few;
 use crate::api::leader::Leader;
 use crate::api::reading::SavedStep;
+use crate::api::room::added_copies;
 use crate::api::view::JobView;
 use crate::error::LeaderError;
 use crate::inventory::Inventory;
@@ -156,6 +157,7 @@ impl Fork {
         }
         leader.check_may_fork(&id, user)?;
         let copies = job.spec.save.copies;
+        let _room = leader.take_room(&id, user, unlinked_bytes(&saved, user, copies))?;
         // Links take no room, and a host that has not answered may yet take its copy.
         let lack_of_hosts = match leader.check_can_import(&id, Vec::new(), copies).await {
             Err(refusal @ LeaderError::Conflict(_)) => return Err(refusal),
@@ -182,6 +184,16 @@ impl Fork {
             other => other,
         })
     }
+}
+
+/// What a fork with so many `copies` takes of its user's room before its first step. Links to their own files take none.
+fn unlinked_bytes(saved: &SavedStep, user: &str, copies: usize) -> u64 {
+    let is_own = saved.leader.term.state().jobs[&saved.manifest_id().job].record.submission.user == user;
+    let added = if is_own { added_copies(saved.job().spec.save.copies, copies) } else { copies as u64 };
+    let shards = saved.whole_shards(saved.manifest_id(), saved.manifest()).into_iter();
+    let state =
+        shards.map(|(file, replayed)| file.bytes * if replayed.is_some() { copies as u64 } else { added });
+    state.chain(saved.manifest().history_files().map(|file| file.bytes * added)).sum()
 }
 
 /// The hash of a file's first part is unknown while the file is away, so a fork that is made meanwhile could never get it.

@@ -15,6 +15,7 @@ mod orders;
 mod quarantine;
 pub(crate) mod reading;
 mod recompute;
+mod room;
 mod segment_cache;
 pub(crate) mod sequencer;
 pub(crate) mod sharing;

@@ -12,6 +12,7 @@ use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
 
 use crate::api::leader::{Leader, no_such_job, too_few_disks};
+use crate::api::room::added_copies;
 use crate::api::sequencer::Subject;
 use crate::api::view::{JobState, JobView};
 use crate::error::LeaderError;
@@ -19,7 +20,7 @@ use crate::record::{DesiredState, JobRecord, Submission};
 use crate::state::jobs::suitability::stable_holders;
 use crate::state::jobs::wind_down::PAUSE_WAIT_MAX;
 use crate::state::register::register_id;
-use crate::state::{Event, Live};
+use crate::state::{Event, JobEntry, Live};
 use crate::tasks::jobs::{records, restore};
 use crate::tasks::register;
 use crate::tasks::register::witness::witness_again;
@@ -94,6 +95,13 @@ impl Leader {
         self.reclaim(id, user, &job).await?;
         let id = &self.unspent_uid(id)?;
         let (copies, hosts) = (job.spec.save.copies, self.term.known_hosts());
+        let own = |entry: &&JobEntry| entry.record.submission.user == user && entry.record.saved.is_some();
+        let added_bytes = self.term.state().jobs.get(id).filter(own).map_or(0, |entry| {
+            entry
+                .copy_bytes()
+                .saturating_mul(added_copies(entry.record.submission.job.spec.save.copies, copies))
+        });
+        let _room = self.take_room(id, user, added_bytes)?;
         self.change_job_file(id, |record| {
             let job = job.clone();
             let Some(record) = record else {

@@ -34,7 +34,7 @@ impl Leader {
         let usage = |user: &&str| Usage {
             limits: state.register.safe_sharing.limits(user),
             hosts: hosts.get(user).copied().unwrap_or(0),
-            disk_bytes: census.user_bytes(user),
+            disk_bytes: census.of_user(user).user_bytes,
         };
         users.iter().map(usage).collect()
     }

@@ -1,100 +1,112 @@
 //! Holds back the jobs for which their user has no more room on the stable hosts. Pure.
 //!
 //! Invariants:
-//! - A job counts with its estimate from the moment that it may run, so that it is not stopped halfway for its own files.
+//! - A job counts with all that it may add from the moment that it gets hosts, so that it is not stopped halfway for its own files.
+//! - A job that has not begun, or that the pool cannot run, takes no room from its user's others.
 //! - Without a cap, a job that has begun is held back only if its user has too much of all disks, and never for others' files.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
+use trimtab_job::placement::{Extent, JobBytes};
 
 use super::Reason;
-use crate::policy::{Claim, DiskUse};
+use crate::policy::{Claim, DiskUse, Limits};
 
-/// What a user without a cap may take of the room that other users have left.
-fn default_bound(room_bytes: u64) -> u64 {
-    room_bytes / 4 * 3
+/// The most that one user's files may take.
+#[derive(Clone, Copy)]
+pub(crate) enum Bound {
+    Cap(u64),
+    Share(u64),
 }
 
-/// For each claim and what its files will take, why it must wait. They must be oldest first.
-pub(super) fn hold_back(claims: &[(&Claim, u64)]) -> Vec<Option<Reason>> {
-    let has_begun = |claim: &Claim| claim.saved_step > 0 || !claim.held.is_empty();
-    let is_bounded = |claim: &Claim| claim.limits.max_disk_bytes.is_some() || claim.disk.shared.is_some();
-    let mut order = Vec::from_iter((0..claims.len()).filter(|&job| is_bounded(claims[job].0)));
-    order.sort_by_key(|&job| {
+impl Bound {
+    /// For new files. `None` for a user who may take all.
+    pub fn of(limits: Limits, disk: DiskUse) -> Option<Self> {
+        limits.max_disk_bytes.map(Self::Cap).or(disk.shared.map(|(room_bytes, _)| Self::share_of(room_bytes)))
+    }
+
+    fn share_of(room_bytes: u64) -> Self {
+        Self::Share(room_bytes / 4 * 3)
+    }
+
+    fn bytes(self) -> u64 {
+        let (Self::Cap(bytes) | Self::Share(bytes)) = self;
+        bytes
+    }
+
+    /// Why the user's files may not take so much.
+    pub fn refusal(self, needed_bytes: u64) -> Option<Reason> {
+        let (needed, bound) = (ByteSize(needed_bytes), ByteSize(self.bytes()));
+        (needed > bound).then_some(match self {
+            Self::Cap(_) => Reason::AboveDiskCap { needed, cap: bound },
+            Self::Share(_) => Reason::AboveDiskShare { needed, bound },
+        })
+    }
+}
+
+/// What a job on up to so many `hosts` may still add to the stable hosts.
+///
+/// A cap holds at every moment, also once the spot hosts have gone. The default bound only has to leave room for others.
+pub(super) fn growth_bytes(claim: &Claim, bytes: JobBytes, hosts: usize) -> u64 {
+    let DiskUse { written_bytes, counted_step, stable_hosts, stable_trainers, .. } = claim.disk;
+    let (wanted, has_cap) = (claim.job.spec.save.copies, claim.limits.max_disk_bytes.is_some());
+    let [all, beside_a_spot_copy] = [wanted, wanted - 1].map(|copies| copies.min(stable_hosts).max(1) as f64);
+    let stable_share =
+        stable_trainers.filter(|_| !has_cap).map_or(1.0, |it| it.min(hosts) as f64 / hosts as f64);
+    let copies = beside_a_spot_copy + stable_share * (all - beside_a_spot_copy);
+    bytes.growth_bytes(
+        if has_cap { Extent::Peak } else { Extent::Needed },
+        copies,
+        counted_step,
+        written_bytes,
+    )
+}
+
+/// What the bounds say of one job.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Verdict {
+    HasRoom,
+    /// It fits into the room that its user has left, unless others of their jobs begin first.
+    FitsInto(u64),
+    Waits(Reason),
+}
+
+/// Takes each claim, oldest first, with what it may still add.
+pub(super) fn judge(claims: &[(&Claim, u64)]) -> Vec<Verdict> {
+    let has_begun = |claim: &Claim| claim.saved_step > claim.first_step || !claim.held.is_empty();
+    let keeps_its_room = |claim: &Claim| {
+        let hosts_max = claim.hosts_known.min(claim.limits.max_hosts.unwrap_or(usize::MAX));
+        !claim.held.is_empty() || has_begun(claim) && claim.job.min_hosts() <= hosts_max
+    };
+    let bounded =
+        |(job, (claim, _)): (usize, &(&Claim, u64))| Some((job, Bound::of(claim.limits, claim.disk)?));
+    let mut order = Vec::from_iter(claims.iter().enumerate().filter_map(bounded));
+    order.sort_by_cached_key(|&(job, _)| {
         let claim = claims[job].0;
-        (!has_begun(claim), claim.reserved_hosts == 0, Reverse(claim.job.spec.priority))
+        (!keeps_its_room(claim), claim.reserved_hosts == 0, Reverse(claim.job.spec.priority))
     });
-    let (mut promised, mut reasons) = (BTreeMap::new(), vec![None; claims.len()]);
-    for job in order {
-        let (claim, bytes) = claims[job];
-        let DiskUse { job_bytes, user_bytes, shared, .. } = claim.disk;
-        let taken: &mut u64 = promised.entry(&claim.user).or_insert(user_bytes);
-        let needed = taken.saturating_add(bytes.saturating_sub(job_bytes));
-        let (needed_now, bound, reason): (_, _, fn(_, _) -> _) = match (claim.limits.max_disk_bytes, shared) {
-            (Some(cap), _) => (needed, cap, |needed, cap| Reason::AboveDiskCap { needed, cap }),
-            (None, disks) => {
-                let (free_bytes, all_bytes) = disks.unwrap_or((u64::MAX, u64::MAX));
-                let (needed, room_bytes) = match has_begun(claim) {
-                    true => (user_bytes, all_bytes),
-                    false => (needed, free_bytes.saturating_add(user_bytes)),
-                };
-                (needed, default_bound(room_bytes), |needed, bound| Reason::AboveDiskShare { needed, bound })
-            }
+    let (mut promised, mut verdicts) = (BTreeMap::new(), vec![Verdict::HasRoom; claims.len()]);
+    for (job, bound) in order {
+        let (claim, growth_bytes) = claims[job];
+        let taken: &mut u64 = promised.entry(&claim.user).or_insert(claim.disk.user_bytes);
+        let needed = taken.saturating_add(growth_bytes);
+        let goes_on_among =
+            claim.disk.shared.filter(|_| matches!(bound, Bound::Share(_)) && has_begun(claim));
+        let refusal = match goes_on_among {
+            Some((_, all_bytes)) => Bound::share_of(all_bytes).refusal(claim.disk.user_bytes),
+            None => bound.refusal(needed),
         };
-        if needed_now > bound {
-            reasons[job] = Some(reason(ByteSize(needed_now), ByteSize(bound)));
-        } else {
-            *taken = needed;
+        match refusal {
+            Some(reason) => verdicts[job] = Verdict::Waits(reason),
+            None if keeps_its_room(claim) => *taken = needed,
+            None => verdicts[job] = Verdict::FitsInto(bound.bytes().saturating_sub(*taken)),
         }
     }
-    reasons
+    verdicts
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::scheduler::fair_share::tests::{claim, job};
-
-    /// Which of one user's jobs may run, each with its saved step, its files and its estimate.
-    fn admitted<const JOBS: usize>(
-        cap: Option<u64>,
-        disk: DiskUse,
-        jobs: [(u64, u64, u64); JOBS],
-    ) -> [bool; JOBS] {
-        let job = job(1024, 2);
-        let claims = jobs.map(|(saved_step, job_bytes, bytes)| {
-            let mut claim = claim("j".into(), &job, Vec::new());
-            (claim.saved_step, claim.disk) = (saved_step, DiskUse { job_bytes, ..disk });
-            claim.limits.max_disk_bytes = cap;
-            (claim, bytes)
-        });
-        let reasons = hold_back(&claims.each_ref().map(|(claim, bytes)| (claim, *bytes)));
-        std::array::from_fn(|job| reasons[job].is_none())
-    }
-
-    #[test]
-    fn a_cap_counts_what_jobs_will_write_and_prefers_those_that_have_begun() {
-        let disk = DiskUse { user_bytes: 30, ..DiskUse::default() };
-        let jobs = [(0, 0, 40), (5, 10, 50), (0, 0, 30)];
-        assert_eq!(admitted(Some(100), disk, jobs), [false, true, true]);
-        assert_eq!(admitted(Some(29), disk, jobs), [false; 3]);
-        assert_eq!(admitted(None, disk, jobs), [true; 3]);
-    }
-
-    #[test]
-    fn by_default_a_user_leaves_a_quarter_and_is_not_stopped_for_the_files_of_others() {
-        let jobs = [(5, 10, 10), (0, 0, 20), (0, 0, 20)];
-        let among = |user_bytes, free_bytes| {
-            admitted(
-                None,
-                DiskUse { user_bytes, shared: Some((free_bytes, 100)), ..DiskUse::default() },
-                jobs,
-            )
-        };
-        assert_eq!(among(40, 60), [true, true, false]);
-        assert_eq!(among(40, 1), [true, false, false]);
-        assert_eq!(among(80, 20), [false; 3]);
-    }
-}
+#[path = "tests/disk_bounds.rs"]
+mod tests;

@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use trimtab_checkpoint::{HostId, JobId};
 use trimtab_job::Job;
-use trimtab_job::placement::{MemoryNeed, footprint, memory_without_reserve, stable_disk_bytes};
+use trimtab_job::placement::{JobBytes, MemoryNeed, footprint, memory_without_reserve};
 
 use crate::policy::{Claim, Grant, Offer, Policy};
+use crate::scheduler::disk_bounds::{self, Verdict};
 use crate::scheduler::workers::Workers;
-use crate::scheduler::{self as schedule, History, Need, Room, disk_bounds};
+use crate::scheduler::{self as schedule, History, Need, Room};
 
 /// A user's queued jobs are sized in batches with at most this many layers, so that their running and new jobs need not wait
 /// for the whole queue. The others keep their last size, or wait, until a later decision.
@@ -33,6 +34,7 @@ pub struct FairShare {
     memories_version: u64,
     sizes: BTreeMap<JobId, Size>,
     sizers: Workers<(JobId, Size)>,
+    has_archive: bool,
 }
 
 /// A host's memory, and the threads that share it.
@@ -45,8 +47,9 @@ struct Size {
     min_hosts: usize,
     need: Need,
     state_bytes: Option<u64>,
-    /// What its files take on all stable hosts, without and with spot hosts beside them.
-    stable_bytes: [u64; 2],
+    /// What it needs of each disk in a pool with an archive.
+    archived_disk_bytes: u64,
+    bytes: JobBytes,
     /// That of the memories which it was worked out for. `None` for a stand-in.
     memories_version: Option<u64>,
 }
@@ -70,14 +73,15 @@ impl Size {
     /// Lets a running job keep its hosts until its size is known. Fewer of them may lack the memory.
     fn stand_in(claim: &Claim) -> Self {
         let (job, hosts) = (claim.job.clone(), claim.hosts_had.max(claim.job.min_hosts()));
-        let (need, state_bytes, stable_bytes) = Default::default();
+        let (need, state_bytes, archived_disk_bytes, bytes) = Default::default();
         Self {
             job,
             hosts_wanted: hosts,
             min_hosts: hosts,
             need,
             state_bytes,
-            stable_bytes,
+            archived_disk_bytes,
+            bytes,
             memories_version: None,
         }
     }
@@ -131,7 +135,6 @@ impl Size {
             sizes.get(too_few + last_misfit.map_or(0, |place| place + 1)).copied().unwrap_or(most);
         let widest = footprint(job, most);
         let need = Need { memory: memory(job, min_hosts), disk_bytes: widest.disk_bytes };
-        let stable_bytes = [widest.disk_used_bytes.saturating_mul(most as u64), stable_disk_bytes(job)];
         let state_bytes = Some(job.description().sum(|chunk| chunk.bytes()));
         Self {
             job: job.clone(),
@@ -139,7 +142,8 @@ impl Size {
             min_hosts,
             need,
             state_bytes,
-            stable_bytes,
+            archived_disk_bytes: widest.disk_needed_bytes(true),
+            bytes: JobBytes::new(job, hosts_wanted),
             memories_version: None,
         }
     }
@@ -171,28 +175,41 @@ impl Policy for FairShare {
             claims.iter().filter(|claim| self.sizes.contains_key(&claim.id)).collect();
         claims.sort_by(|one, other| one.submitted_at.total_cmp(&other.submitted_at));
         let sizes = &self.sizes;
-        let disk_bytes =
-            |claim: &Claim| sizes[&claim.id].stable_bytes[usize::from(claim.disk.has_spot_hosts)];
+        let growth_bytes = |claim: &Claim| {
+            disk_bounds::growth_bytes(claim, sizes[&claim.id].bytes, sizes[&claim.id].hosts_wanted)
+        };
         let answer = |claim: &Claim, hosts, reason: Option<schedule::Reason>, must_save| {
             let reason = reason.map(|it| it.to_string()).or_else(|| too_small_for_its_hosts(&claim.job));
             let Size { min_hosts, need: Need { memory, .. }, state_bytes, .. } = sizes[&claim.id];
-            let disk_bytes = disk_bytes(claim);
+            let disk_bytes = growth_bytes(claim);
             (claim.id.clone(), Grant { hosts, min_hosts, memory, state_bytes, disk_bytes, reason, must_save })
         };
-        let mut answers = BTreeMap::new();
-        let holds = disk_bounds::hold_back(&Vec::from_iter(claims.iter().map(|&it| (it, disk_bytes(it)))));
-        for (claim, reason) in claims.iter().zip(holds).filter(|(_, reason)| reason.is_some()) {
-            answers.extend([answer(claim, Vec::new(), reason, false)]);
+        let (mut answers, mut unpromised_bytes) = (BTreeMap::new(), Vec::new());
+        let growths = Vec::from_iter(claims.iter().map(|&it| (it, growth_bytes(it))));
+        claims.clear();
+        for (&(claim, bytes), verdict) in growths.iter().zip(disk_bounds::judge(&growths)) {
+            unpromised_bytes.push(match verdict {
+                Verdict::Waits(reason) => {
+                    answers.extend([answer(claim, Vec::new(), Some(reason), false)]);
+                    continue;
+                }
+                Verdict::FitsInto(left_bytes) => Some((bytes, left_bytes)),
+                Verdict::HasRoom => None,
+            });
+            claims.push(claim);
         }
-        claims.retain(|claim| !answers.contains_key(&claim.id));
 
         let indices: BTreeMap<&HostId, usize> = offers.iter().map(|offer| &offer.id).zip(0..).collect();
         let mut claimed = BTreeMap::<&str, usize>::new();
         claims.iter().for_each(|claim| *claimed.entry(&claim.user).or_default() += claim.hosts_had);
-        let mut indexed = Vec::from_iter(claims.iter().map(|claim| schedule::Claim {
-            user_hosts_elsewhere: claim.user_hosts.saturating_sub(claimed[claim.user.as_str()]),
-            ..index(claim, &self.sizes[&claim.id], offers, &indices)
-        }));
+        let mut indexed =
+            Vec::from_iter(claims.iter().zip(unpromised_bytes).map(|(claim, unpromised_bytes)| {
+                schedule::Claim {
+                    unpromised_bytes,
+                    user_hosts_elsewhere: claim.user_hosts.saturating_sub(claimed[claim.user.as_str()]),
+                    ..index(claim, &self.sizes[&claim.id], self.has_archive, offers, &indices)
+                }
+            }));
         let hosts: Vec<_> = offers.iter().map(host).collect();
         let mut in_backoff = Vec::from_iter((0..hosts.len()).filter(|&host| hosts[host].is_in_backoff));
         in_backoff.sort_by_key(|&host| offers[host].backoff);
@@ -221,6 +238,11 @@ impl FairShare {
     /// For a server. The default sizes jobs within its decisions, which keeps the simulator deterministic.
     pub fn sizing_on_threads() -> Self {
         Self { sizers: Workers::on_threads(SIZING_WAIT), ..Self::default() }
+    }
+
+    /// An archive holds on to the steps that it copies, so jobs need more of each disk.
+    pub fn with_archive(self, has_archive: bool) -> Self {
+        Self { has_archive, ..self }
     }
 
     fn update_sizes(&mut self, claims: &[Claim], offers: &[Offer]) {
@@ -281,6 +303,7 @@ impl FairShare {
 fn index(
     claim: &Claim,
     size: &Size,
+    has_archive: bool,
     offers: &[Offer],
     indices: &BTreeMap<&HostId, usize>,
 ) -> schedule::Claim {
@@ -293,6 +316,7 @@ fn index(
         let Offer { memory_bytes, threads, .. } = offers[*host];
         claim.held.len() >= claim.hosts_had || memory_bytes >= size.need.memory.bytes(threads)
     };
+    let disk_bytes = if has_archive { size.archived_disk_bytes } else { size.need.disk_bytes };
     schedule::Claim {
         id: claim.id.to_string(),
         user: claim.user.clone(),
@@ -306,9 +330,10 @@ fn index(
         min_hosts: size.min_hosts,
         // Once a job has begun, its own files are part of what fills the disks.
         need: Need {
-            disk_bytes: if claim.saved_step > 0 || claim.has_state { 0 } else { size.need.disk_bytes },
+            disk_bytes: if claim.saved_step > 0 || claim.has_state { 0 } else { disk_bytes },
             ..size.need
         },
+        unpromised_bytes: None,
         has_full_disks: claim.has_full_disks,
         held: claim.held.iter().filter_map(index_of).filter(has_memory).collect(),
         avoid: claim.avoid.iter().chain(untried).filter_map(index_of).collect(),
@@ -354,6 +379,7 @@ pub(super) mod tests {
             job,
             submitted_at: 0.0,
             saved_step: 0,
+            first_step: 0,
             has_state: false,
             setbacks: 0,
             is_stalled: false,

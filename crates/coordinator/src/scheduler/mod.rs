@@ -13,7 +13,7 @@
 //! - A user's jobs never have more hosts than the user's cap, counting those that they are still giving up.
 //! - History only tunes fairness. A new leader takes up the users' recent use, and nothing but fairness suffers if that is lost.
 
-mod disk_bounds;
+pub(crate) mod disk_bounds;
 pub(crate) mod fair_share;
 mod history;
 mod moves;
@@ -90,6 +90,8 @@ pub(crate) struct Claim {
     pub min_hosts: usize,
     /// What it needs of each host.
     pub need: Need,
+    /// If it has yet to be promised room on the disks: what it would add, and what its user has left for all such jobs.
+    pub unpromised_bytes: Option<(u64, u64)>,
     /// Whether some disks have had no room for it.
     pub has_full_disks: bool,
     /// The hosts that it has now.

@@ -46,6 +46,8 @@ struct Round<'a> {
     idle: Vec<usize>,
     /// For each user with a cap, the jobs that have or deserve hosts.
     capped: BTreeMap<&'a str, BTreeSet<usize>>,
+    /// For each user, the disk that the jobs will take which this round has begun.
+    promised_bytes: BTreeMap<&'a str, BTreeMap<usize, u64>>,
 }
 
 impl<'a> Round<'a> {
@@ -76,7 +78,17 @@ impl<'a> Round<'a> {
             let counts = claim.hosts_had + given[job].len() + shares.deserved[job] > 0;
             capped.entry(claim.user.as_str()).or_default().extend(counts.then_some(job));
         }
-        Self { shares, claims, hosts, order, given, may_change, idle, capped }
+        Self {
+            shares,
+            claims,
+            hosts,
+            order,
+            given,
+            may_change,
+            idle,
+            capped,
+            promised_bytes: BTreeMap::new(),
+        }
     }
 
     /// Takes from a user's jobs what keeps the others from their shares within the cap. Those start once the hosts are free.
@@ -97,8 +109,21 @@ impl<'a> Round<'a> {
         }
     }
 
-    /// How many more hosts its user's cap allows the job. `is_backfill` leaves room for what the user's other jobs deserve.
+    /// Whether its user's other new jobs have taken the room on the disks that was left for it.
+    fn lacks_disk(&self, job: usize) -> bool {
+        let Claim { user, unpromised_bytes: Some((bytes, left_bytes)), .. } = &self.claims[job] else {
+            return false;
+        };
+        let others =
+            self.promised_bytes.get(user.as_str()).into_iter().flatten().filter(|(other, _)| **other != job);
+        others.fold(*bytes, |sum, (_, bytes)| sum.saturating_add(*bytes)) > *left_bytes
+    }
+
+    /// How many more hosts its user's bounds allow the job. `is_backfill` leaves room for what the user's other jobs deserve.
     fn room_within_cap(&self, job: usize, is_backfill: bool) -> usize {
+        if self.lacks_disk(job) {
+            return 0;
+        }
         let Claim { user, user_cap: Some(cap), user_hosts_elsewhere, .. } = &self.claims[job] else {
             return usize::MAX;
         };
@@ -293,6 +318,9 @@ impl<'a> Round<'a> {
         }
         self.given[job].extend(offer.iter().map(|(host, _)| host));
         self.may_change[job] |= !offer.is_empty();
+        if let Claim { user, unpromised_bytes: Some((bytes, _)), .. } = &self.claims[job] {
+            self.promised_bytes.entry(user).or_default().insert(job, *bytes);
+        }
         if let Some(jobs) = self.capped.get_mut(self.claims[job].user.as_str()) {
             jobs.insert(job);
         }

@@ -29,10 +29,19 @@ pub struct Footprint {
     /// The free space that a host needs for its files, the copies that it keeps for others, the steps kept for export and
     /// the history. It leaves a quarter over on the usual host, and is enough for the fullest.
     pub disk_bytes: u64,
+    /// The most that its files take while a reader, such as the archive, holds on to two earlier steps.
+    pub disk_pinned_bytes: u64,
     /// The most that its state and the drops that its capacity forces are expected to take on the fullest host.
     pub disk_used_bytes: u64,
     /// The most that the job's files take on one disk after the loss of any one host.
     pub disk_after_loss_bytes: u64,
+}
+
+impl Footprint {
+    /// The free space that a host needs.
+    pub fn disk_needed_bytes(&self, has_archive: bool) -> u64 {
+        self.disk_bytes.max(if has_archive { self.disk_pinned_bytes } else { 0 })
+    }
 }
 
 /// Memory that grows with a host's threads.
@@ -74,14 +83,39 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
     let state_disk_bytes = [0, 1, 2].map(|it| state_disk_bytes[it].saturating_add(frozen_disk_bytes[it]));
     let [usual, fullest, disk_after_loss_bytes] =
         state_disk_bytes.map(|bytes| bytes.saturating_add(spec.history_disk_bytes(hosts)));
+    let fullest_states = fullest_states(spec, state, plan, hosts);
+    let of_fullest = |bytes: u64| (bytes as f64 * fullest_states) as u64;
+    // A repair pass pins the saved step for a moment. A job with a log has room for that in all saves but its last.
+    let margin = match plan.has_log() {
+        true => uneven_turn_bytes(state, of_fullest(plan.state_bytes), plan.snapshot_every),
+        false => of_fullest(plan.state_bytes),
+    };
+    let most = fullest.saturating_add(margin);
     Footprint {
         parameters: model.sum(|chunk| chunk.parameters as u64) - spec.unexported_values(),
         memory: least_memory(&memory, hosts),
         disk_used_bytes: state_disk_bytes[1]
             .saturating_add(spec.forced_drops_disk_bytes(hosts) / hosts as u64),
-        disk_bytes: usual.saturating_add(usual / 3).max(fullest),
+        disk_bytes: usual.saturating_add(usual / 3).max(most),
+        disk_pinned_bytes: most.saturating_add(of_fullest(plan.pinned_bytes())),
         disk_after_loss_bytes,
     }
+}
+
+/// How many times the state of a mean host the fullest one has, with the copies that it keeps for others.
+fn fullest_states(spec: &JobSpec, state: &StateSizes, plan: SavePlan, hosts: usize) -> f64 {
+    let copies = spec.save.copies.min(hosts);
+    let shares = copies as f64 + (hosts % copies) as f64 / plan.copysets as f64;
+    shares.min(hosts as f64) * state.usual_bytes(hosts) as f64 * hosts as f64 / state.usual_bytes(1) as f64
+}
+
+/// How much more than an even part of a disk's `state_bytes` may have its snapshots in one of so many `turns`. A hash of each
+/// chunk draws those.
+fn uneven_turn_bytes(state: &StateSizes, state_bytes: u64, turns: u64) -> u64 {
+    const DEVIATIONS: f64 = 3.0;
+    let (even_bytes, other_share) = (state_bytes / turns, 1.0 - 1.0 / turns as f64);
+    let deviation_bytes = (state.largest_chunk_bytes() as f64 * even_bytes as f64 * other_share).sqrt();
+    ((DEVIATIONS * deviation_bytes) as u64).min(state_bytes - even_bytes)
 }
 
 /// [`Footprint::memory`] without its reserve for the drop records of collapsed routers. Earlier releases admitted jobs with this much.
@@ -137,21 +171,21 @@ fn equal_groups(job: &Job, hosts: usize, groups: usize) -> BTreeSet<(usize, usiz
 /// steps. If the job lacks more than one of the hosts that it asks for, those therefore count only as they were admitted.
 pub fn guaranteed_disk_bytes(job: &Job, hosts: usize) -> u64 {
     let history_bytes = job.spec.history_disk_bytes(hosts);
-    let state_bytes = footprint(job, hosts).disk_after_loss_bytes - history_bytes;
+    let most_bytes = |it: Footprint| it.disk_after_loss_bytes.max(it.disk_pinned_bytes) - history_bytes;
+    let state_bytes = most_bytes(footprint(job, hosts));
     let wanted =
         job.spec.hosts.filter(|_| job.spec.save.keep_every > 0).map(|it| it.min(super::hosts_max(job)));
     let Some(wanted) = wanted.filter(|&wanted| wanted > hosts + 1) else { return state_bytes };
     let mut unkept = job.clone();
     unkept.spec.save.keep_every = 0;
     let kept_bytes = footprint(job, wanted).disk_bytes.saturating_sub(footprint(&unkept, wanted).disk_bytes);
-    let unkept_bytes = footprint(&unkept, hosts).disk_after_loss_bytes - history_bytes;
+    let unkept_bytes = most_bytes(footprint(&unkept, hosts));
     state_bytes.min(unkept_bytes.saturating_add(kept_bytes))
 }
 
 /// Like [`state_disk_bytes`], for a job that keeps a gradient log.
 fn logged_disk_bytes(spec: &JobSpec, state: &StateSizes, plan: SavePlan, hosts: usize) -> [u64; 3] {
-    let (copies, kept_steps) =
-        (spec.save.copies.min(hosts), spec.steps.checked_div(spec.save.keep_every).unwrap_or(0));
+    let (copies, kept_steps) = (spec.save.copies.min(hosts), spec.own_kept_steps());
     let copy_bytes = plan.held_bytes() as f64 + kept_steps as f64 * plan.state_bytes as f64;
     // What a host holds for those that are left over, or that were lost, is spread over its copysets.
     let copies_held = |extra: usize| (copies as f64 + extra as f64 / plan.copysets as f64).min(hosts as f64);
@@ -160,7 +194,7 @@ fn logged_disk_bytes(spec: &JobSpec, state: &StateSizes, plan: SavePlan, hosts: 
     // Experts are whole, which matters where each host has only a few.
     let unevenness =
         |hosts: usize| state.usual_bytes(hosts) as f64 * hosts as f64 / state.usual_bytes(1) as f64;
-    let fullest = copies_held(hosts % copies) * unevenness(hosts);
+    let fullest = fullest_states(spec, state, plan, hosts);
     // A job stores a step whole only as it ends or pauses, and may then use a disk's reserve.
     let usual = copies_held(0) * (1.0 - plan.state_bytes as f64 / copy_bytes);
     [usual, fullest, after_loss * unevenness((hosts - 1).max(1))].map(|copies| (copies * copy_bytes) as u64)
@@ -187,7 +221,7 @@ fn state_disk_bytes(spec: &JobSpec, state: &StateSizes, hosts: usize) -> [u64; 3
     // Repair gives one host all that a lost one held, so that copysets stay few.
     let [held, repaired, next] = [(hosts, 0), (hosts, save.copies), (survivors, 0)]
         .map(|(hosts, taken_over)| state.most_bytes(hosts, shares(hosts) + taken_over));
-    let saved_steps = SAVED_STEPS_HELD + spec.steps.checked_div(save.keep_every).unwrap_or(0);
+    let saved_steps = SAVED_STEPS_HELD + spec.own_kept_steps();
     let [usual, fullest, held] = [
         save.copies.min(hosts) as u64 * state.usual_bytes(hosts),
         (shares(hosts) as u64 * state.usual_bytes(hosts)).min(state.usual_bytes(1)),

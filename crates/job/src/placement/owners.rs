@@ -96,6 +96,12 @@ impl StateSizes {
         self.most_expert_bytes(hosts, 1) + self.others_total_bytes.div_ceil(hosts as u64)
     }
 
+    /// An expert's chunks are taken to be equal.
+    pub fn largest_chunk_bytes(&self) -> u64 {
+        let of_experts = self.expert_bytes.first().map_or(0, |bytes| bytes / self.chunks_per_expert as u64);
+        of_experts.max(self.largest_other_bytes)
+    }
+
     fn others_bytes_max(&self, hosts: usize) -> u64 {
         self.others_total_bytes / hosts as u64 + self.largest_other_bytes
     }

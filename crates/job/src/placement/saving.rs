@@ -9,6 +9,8 @@ use trimtab_model::{ChunkSize, OptimizerKind};
 
 /// The most steps that a job keeps in case its loss spikes.
 pub const ROLLBACK_STEPS_MAX: u64 = 3;
+/// One step in so many takes its turn as one of those.
+pub const ROLLBACK_INTERVAL_STEPS: u64 = 100;
 /// A host with less state saves it whole. That takes fewer files and requests, and its trainer never waits for it.
 const LOGGED_STATE_BYTES_MIN: u64 = 64 << 20;
 /// A longer log writes less, and takes more room and longer to replay.
@@ -46,21 +48,6 @@ pub fn packed_gradient_bytes(spec: &JobSpec) -> f64 {
 pub(super) fn packed_gradient_bytes_max(spec: &JobSpec) -> f64 {
     let refines = spec.rounds_nothing() || spec.small_gradients_count();
     if refines { size_of::<i32>() as f64 } else { packed_gradient_bytes(spec) }
-}
-
-/// The disk space that all stable hosts together need for `job` while it runs on spot hosts.
-pub fn stable_disk_bytes(job: &Job) -> u64 {
-    let (spec, plan) = (&job.spec, SavePlan::on_spot_hosts(job, 1));
-    let kept_bytes =
-        plan.state_bytes.saturating_mul(spec.steps.checked_div(spec.save.keep_every).unwrap_or(0));
-    // A generation that goes on from whole forms saves twice before the log that they stand for is given up. Without a log,
-    // a save begins before the oldest of three whole steps has been removed.
-    let resumed_bytes = plan.state_bytes / plan.snapshot_every;
-    let copy_bytes = (plan.held_bytes() + resumed_bytes + plan.frozen_bytes)
-        .saturating_add(kept_bytes)
-        .saturating_add(spec.history_disk_bytes(1));
-    // All spot hosts together count for one copy.
-    copy_bytes.saturating_mul((spec.save.copies as u64).saturating_sub(1).max(1))
 }
 
 /// How the hosts of one generation save their chunks.
@@ -142,10 +129,26 @@ impl SavePlan {
         self.state_bytes / self.snapshot_every + self.logged_bytes
     }
 
+    /// The same plan, with the bytes of all its `hosts` together.
+    pub(super) fn of_all(self, hosts: usize) -> Self {
+        let [state_bytes, frozen_bytes, logged_bytes] =
+            [self.state_bytes, self.frozen_bytes, self.logged_bytes].map(|bytes| bytes * hosts.max(1) as u64);
+        Self { state_bytes, frozen_bytes, logged_bytes, ..self }
+    }
+
+    /// What the files of one saved step take.
+    pub(super) fn step_bytes(self) -> u64 {
+        self.state_bytes + self.logged_bytes * self.snapshot_every / 2
+    }
+
+    /// What a reader keeps on the disks while the job goes on: a step and the one before it.
+    pub(super) fn pinned_bytes(self) -> u64 {
+        self.step_bytes() + self.written_bytes()
+    }
+
     /// The most that the rollback steps of one host take on each disk of one of its copysets.
     pub fn rollback_bytes(self) -> u64 {
-        ROLLBACK_STEPS_MAX * (self.state_bytes + self.logged_bytes * self.snapshot_every / 2)
-            / self.copysets as u64
+        ROLLBACK_STEPS_MAX * self.step_bytes() / self.copysets as u64
     }
 
     /// The most that one copy of a host's state takes on a disk, beside kept steps. With a log, that is while a step is

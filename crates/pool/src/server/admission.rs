@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use bytesize::ByteSize;
 use trimtab_coordinator::{HostState, HostView, JobView, Leader, host_shapes};
 use trimtab_data::{DataError, DataRoots, Dataset, is_private, is_s3};
-use trimtab_job::placement::{HostShape, footprint, stable_disk_bytes};
+use trimtab_job::placement::{HostShape, JobBytes, footprint};
 use trimtab_job::{Job, JobSpec, Upload};
 use trimtab_model::torch::Code;
 
@@ -71,7 +71,7 @@ pub(super) fn admit(
     if leader.hosts().iter().any(|host| host.protocol.is_some_and(|protocol| protocol < 16)) {
         job.spec.data.doubt = None;
     }
-    check_fits(leader, &job, view)?;
+    check_fits(leader, &job, view, server.archive.is_some())?;
     add_second_copy(leader, &mut job);
     Ok((job, data))
 }
@@ -157,15 +157,20 @@ fn default_hosts(leader: &Leader, spec: &JobSpec) -> usize {
 }
 
 fn trainers(leader: &Leader) -> Vec<HostView> {
-    leader
-        .hosts()
-        .into_iter()
-        .filter(|host| host.info.as_ref().is_some_and(|info| info.threads > 0))
-        .collect()
+    leader.hosts().into_iter().filter(trains).collect()
+}
+
+fn trains(host: &HostView) -> bool {
+    host.info.as_ref().is_some_and(|info| info.threads > 0)
 }
 
 /// Refuses a job that does not suit this pool's hosts. It is `earlier` submitted again, if there is one.
-pub(super) fn check_fits(leader: &Leader, job: &Job, earlier: Option<&JobView>) -> Result<(), ApiError> {
+pub(super) fn check_fits(
+    leader: &Leader,
+    job: &Job,
+    earlier: Option<&JobView>,
+    has_archive: bool,
+) -> Result<(), ApiError> {
     job.spec.check_cost().map_err(ApiError::invalid)?;
     let hosts = trainers(leader);
     if job.spec.save.copies < copies_min(leader.hosts().iter().filter(is_lasting)) {
@@ -184,19 +189,26 @@ pub(super) fn check_fits(leader: &Leader, job: &Job, earlier: Option<&JobView>) 
         return Err(ApiError::invalid(problem));
     }
     check_can_run_code(job, &hosts)?;
+    let disks = with_freed_room(leader.hosts(), leader.bytes_being_freed());
     // What a job has saved is part of what fills the disks.
     if earlier.is_none_or(|view| view.saved_step == 0) {
-        check_stable_room(stable_disk_bytes(&with_own_steps(job)), &leader.hosts())?;
+        check_stable_room(JobBytes::new(job, 1).stable_bytes(has_archive), &disks)?;
     }
-    check_room(job, earlier, &shapes(leader), hosts.iter().filter_map(|host| host.free_bytes).max())
-        .map_err(ApiError::invalid)
+    let free_bytes = disks.iter().filter(|host| trains(host)).filter_map(|host| host.free_bytes).max();
+    check_room(job, earlier, &shapes(leader), free_bytes, has_archive).map_err(ApiError::invalid)
 }
 
-/// A fork keeps none of its parent's earlier steps.
-fn with_own_steps(job: &Job) -> Job {
-    let mut own_steps = job.clone();
-    own_steps.spec.steps -= job.spec.fork.as_ref().map_or(0, |fork| fork.step.min(job.spec.steps - 1));
-    own_steps
+/// Shares out among the stable `hosts` the room that deleted jobs are about to leave. Each gets a part by what it stores.
+/// A job waits until it is really there.
+fn with_freed_room(mut hosts: Vec<HostView>, freed_bytes: u64) -> Vec<HostView> {
+    let stored_bytes: u64 = hosts.iter().filter(|host| !host.is_spot).map(|host| host.stored_bytes).sum();
+    let freed_share = (freed_bytes as f64 / stored_bytes.max(1) as f64).min(1.0);
+    for host in hosts.iter_mut().filter(|host| !host.is_spot) {
+        let bytes = host.stored_bytes.min((freed_share * host.stored_bytes as f64) as u64);
+        host.stored_bytes -= bytes;
+        host.free_bytes = host.free_bytes.map(|free_bytes| free_bytes.saturating_add(bytes));
+    }
+    hosts
 }
 
 /// Gives a job a second copy if two stable hosts could keep one each, whether or not they train.
@@ -295,7 +307,7 @@ fn added_disk_bytes(job: &Job, earlier: &JobView, hosts: usize) -> u64 {
         return 0;
     }
     let mut rest = job.clone();
-    rest.spec.steps = job.spec.steps.saturating_sub(earlier.saved_step).max(1);
+    (rest.spec.fork, rest.spec.steps) = (None, job.spec.steps.saturating_sub(earlier.saved_step).max(1));
     let with_kept_steps = footprint(&rest, hosts).disk_bytes;
     rest.spec.save.keep_every = 0;
     with_kept_steps.saturating_sub(footprint(&rest, hosts).disk_bytes)
@@ -309,12 +321,12 @@ pub fn check_room(
     earlier: Option<&JobView>,
     hosts: &[HostShape],
     disk: Option<u64>,
+    has_archive: bool,
 ) -> Result<(), String> {
     let wanted = trimtab_coordinator::hosts_wanted(job);
-    let own_steps = with_own_steps(job);
-    let (mut needs, begun) = (footprint(&own_steps, wanted), earlier.filter(|view| view.saved_step > 0));
+    let (mut needs, begun) = (footprint(job, wanted), earlier.filter(|view| view.saved_step > 0));
     if begun.is_some() {
-        needs.memory = trimtab_job::placement::memory_without_reserve(&own_steps, wanted);
+        needs.memory = trimtab_job::placement::memory_without_reserve(job, wanted);
     }
     let memory_on = |host: &HostShape| needs.memory.bytes(host.threads as usize);
     let nearest = hosts.iter().min_by_key(|host| memory_on(host).saturating_sub(host.memory_bytes));
@@ -324,10 +336,16 @@ pub fn check_room(
     {
         memory_remedy += &format!(", give the hosts --threads {threads}");
     }
-    let disk_bytes = begun.map_or(needs.disk_bytes, |view| added_disk_bytes(job, view, wanted));
+    let disk_bytes =
+        begun.map_or(needs.disk_needed_bytes(has_archive), |view| added_disk_bytes(job, view, wanted));
+    let disk_words = if has_archive && begun.is_none() {
+        "disk, with the steps that the archive holds on to"
+    } else {
+        "disk"
+    };
     let limits = [
         ("memory", nearest.map_or(0, memory_on), nearest.map(|host| host.memory_bytes), &*memory_remedy),
-        ("disk", disk_bytes, disk, "raise `save.keep_every` or `balance.capacity_factor`"),
+        (disk_words, disk_bytes, disk, "raise `save.keep_every` or `balance.capacity_factor`"),
     ];
     for (what, needed, most, remedy) in limits {
         if let Some(most) = most.filter(|&most| most < needed) {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use trimtab_checkpoint::saved::history::SEAL_BYTES;
 use trimtab_job::Job;
 use trimtab_job::placement::{
-    Candidate, HostShape, MachineSpeeds, Parallelism, footprint, resident_bytes, stable_disk_bytes,
+    Candidate, HostShape, JobBytes, MachineSpeeds, Parallelism, footprint, resident_bytes,
 };
 
 use super::save_cost::save_cost;
@@ -33,6 +33,7 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
             hosts,
             memory_bytes: footprint.memory.bytes(threads),
             disk_bytes: footprint.disk_bytes.saturating_add(records_bytes),
+            disk_with_archive_bytes: footprint.disk_needed_bytes(true).saturating_add(records_bytes),
             disk_after_loss_bytes: footprint
                 .disk_after_loss_bytes
                 .max(footprint.disk_bytes)
@@ -74,13 +75,18 @@ pub fn estimate(job: &Job, sources: &[&str], hosts: &[HostShape], speeds: Machin
     let tokens_per_second = job.spec.tokens_per_step.largest() as f64 / step_seconds * kept_share;
     let first_step = job.spec.fork.as_ref().map_or(0, |fork| fork.step);
     let memories = hosts.iter().map(|host| (host.memory_bytes, host.threads as usize));
+    let bytes = JobBytes::new(job, hosts_wanted);
+    let [stable_disk_bytes, stable_disk_with_archive_bytes] = match spot_hosts {
+        0 => [wanted.disk_bytes, wanted.disk_with_archive_bytes]
+            .map(|it| it.saturating_mul(wanted.hosts as u64)),
+        _ => [false, true].map(|has_archive| bytes.stable_bytes(has_archive)),
+    };
     Estimate {
         total_seconds: job.spec.tokens_after(first_step) / tokens_per_second,
         tokens_per_second,
-        stable_disk_bytes: match spot_hosts {
-            0 => wanted.disk_bytes.saturating_mul(wanted.hosts as u64),
-            _ => stable_disk_bytes(job),
-        },
+        stable_disk_bytes,
+        stable_disk_with_archive_bytes,
+        counted_disk_bytes: bytes.peak_bytes(),
         churn,
         fleet: Fleet {
             machines,

@@ -117,7 +117,8 @@ async fn queue(
     }
     let sizing = {
         let (leader, earlier) = (leader.clone(), leader.job(&id).ok());
-        async move { check_fits(&leader, &job, earlier.as_ref()).map(|()| job) }
+        let has_archive = server.archive.is_some();
+        async move { check_fits(&leader, &job, earlier.as_ref(), has_archive).map(|()| job) }
     };
     let mut job = server.budgets.run(&caller, Work::Admission, sizing).await?;
     if leader.job(&id).is_err() && job.spec.save.copies > fork.parent.spec.save.copies {

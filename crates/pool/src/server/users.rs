@@ -11,14 +11,13 @@ use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode, header};
-use trimtab_coordinator::{Account, Leader, LimitsChange, Usage};
+use trimtab_coordinator::{Account, FIRST_ADMIN, Leader, LimitsChange, Usage};
 
 use super::Server;
 use super::error::{ApiError, Body, Path, Reply};
 use crate::Token;
 use crate::api::{Credentials, NewLimits, NewUser, Role, User, UserStatus};
 
-const FIRST_ADMIN: &str = "admin";
 const NAME_BYTES_MAX: usize = 64;
 const WEIGHTS: std::ops::RangeInclusive<f64> = 0.001..=1000.0;
 

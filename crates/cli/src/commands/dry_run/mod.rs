@@ -74,7 +74,7 @@ impl DryRun {
             [machines.memory_mib, machines.disk_mib].map(|mib| Some(mib?.saturating_mul(1 << 20)));
         let mut shapes = self.shapes(&job, memory, threads, spot > 0)?;
         shapes[hosts - spot..].iter_mut().for_each(|host| host.is_spot = true);
-        trimtab_pool::check_room(&job, None, &shapes, disk).map_err(Failure::bad_input)?;
+        trimtab_pool::check_room(&job, None, &shapes, disk, false).map_err(Failure::bad_input)?;
         let data = job.open_data(&Default::default()).bad_input()?;
         let estimate = trimtab_pool::estimate(&job, &data.source_names(), &shapes, self.speeds().into());
         if let Some(disk_bytes) = disk.filter(|_| spot > 0) {

@@ -41,7 +41,11 @@ pub(super) fn describe(estimate: &Estimate, flags: &DryRun) -> String {
             HumanBytes(wanted.disk_used_bytes),
             HumanBytes(estimate.history_bytes)
         ),
-        format!("stable   {} of room on all stable hosts together", HumanBytes(estimate.stable_disk_bytes)),
+        format!(
+            "stable   {} of room on all stable hosts together, or {} with an archive",
+            HumanBytes(estimate.stable_disk_bytes),
+            HumanBytes(estimate.stable_disk_with_archive_bytes)
+        ),
         format!("written  {} a host and day", HumanBytes(estimate.saving.written_bytes_per_day)),
         format!(
             "sent     {} of tokens and {} of weights and gradients a host and step",

@@ -63,6 +63,7 @@ impl Pool {
             hosts_wanted,
             min_hosts,
             need: Default::default(),
+            unpromised_bytes: None,
             has_full_disks: false,
             held: Vec::new(),
             avoid: Default::default(),

@@ -96,8 +96,7 @@ impl State {
             entry.live.state_bytes = state_bytes.unwrap_or(entry.live.state_bytes);
             if !(hosts.is_empty() && entry.live.grant.is_empty() && entry.live.joining.is_empty()) {
                 targets.insert(id.clone(), hosts);
-                let earlier_bytes = entry.live.stored.expected.map_or(0, |(bytes, _)| bytes);
-                entry.live.stored.expected = Some((disk_bytes.max(earlier_bytes), now));
+                entry.live.stored.expect_growth(disk_bytes, now);
             }
             if !entry.record.wants_hosts() {
                 entry.live.interruption = None;
@@ -228,6 +227,7 @@ fn claims(state: &mut State, offered: &BTreeSet<&HostId>, now: Instant) -> Vec<C
                 job: record.submission.job.clone(),
                 submitted_at: record.submission.submitted_at,
                 saved_step: record.saved_step(),
+                first_step: record.submission.initial_step.as_ref().map_or(0, |it| it.manifest.step),
                 has_state: live.has_state_on_disks,
                 setbacks: live.failures.saturating_add(record.submission.version as u32),
                 is_stalled: live.health.stall.is_some(),
