@@ -24,6 +24,26 @@ impl Leader {
         self.jobs_where(|record| record.submission.job.spec.name == name)
     }
 
+    /// Those of [`Leader::jobs`] that belong to a sweep.
+    pub fn jobs_in_sweeps(&self) -> Vec<JobView> {
+        self.jobs_where(|record| record.submission.job.spec.sweep.is_some())
+    }
+
+    /// How many jobs of this user have not ended, beside `except`.
+    pub fn count_unfinished_jobs(&self, user: &str, except: &JobId) -> usize {
+        let is_unfinished = |record: &JobRecord| {
+            record.submission.user == user
+                && matches!(record.submission.desired_state, DesiredState::Run | DesiredState::Pause)
+                && !record.is_done()
+        };
+        self.term
+            .state()
+            .jobs
+            .iter()
+            .filter(|(id, it)| is_unfinished(it.shown_record()) && *id != except)
+            .count()
+    }
+
     fn jobs_where(&self, is_wanted: impl Fn(&JobRecord) -> bool) -> Vec<JobView> {
         let state = self.term.state();
         let (trainers, wanted) =

@@ -21,7 +21,7 @@ use crate::state::jobs::suitability::stable_holders;
 use crate::state::jobs::wind_down::PAUSE_WAIT_MAX;
 use crate::state::register::register_id;
 use crate::state::{Event, JobEntry, Live};
-use crate::tasks::jobs::{records, restore};
+use crate::tasks::jobs::{JOBS_DECIDED_AT_ONCE_MAX, records, restore};
 use crate::tasks::register;
 use crate::tasks::register::witness::witness_again;
 
@@ -431,12 +431,18 @@ impl Leader {
             );
             Some(next)
         };
+        let joins_a_crowd = {
+            let jobs = &self.term.state().jobs;
+            jobs.len() > JOBS_DECIDED_AT_ONCE_MAX && !jobs.contains_key(id)
+        };
         records::update_on_request(&self.term, id, change).await?;
         if refusal.is_none() && self.term.state().jobs.contains_key(id) {
             self.term.announce();
             // This request may be the retry of one that was not confirmed.
             witness_again(&self.term, &self.term.present_hosts(), Some(id)).await?;
-            self.term.handle(Event::Reschedule);
+            if !joins_a_crowd {
+                self.term.handle(Event::Reschedule);
+            }
             self.term.repair.notify_one();
         }
         if self.term.state().jobs.get(id).is_some_and(|entry| !entry.live.is_witnessed()) {

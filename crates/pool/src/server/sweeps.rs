@@ -167,7 +167,7 @@ pub(super) async fn keep_trimmed(server: Server) {
         sleep(TRIM_INTERVAL).await;
         let Ok(leader) = server.leader() else { continue };
         let mut sweeps = BTreeMap::<_, Vec<JobView>>::new();
-        for view in leader.jobs() {
+        for view in leader.jobs_in_sweeps() {
             if let Some(name) = name_of(&view) {
                 sweeps.entry((view.submission.user.clone(), name.to_owned())).or_default().push(view);
             }

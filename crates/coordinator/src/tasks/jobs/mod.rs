@@ -20,7 +20,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use trimtab_protocol::vitals::VITALS_EVERY;
 
 use crate::state::Event;
@@ -32,13 +32,22 @@ const TICK: Duration = Duration::from_millis(250);
 const SETTLE: Duration = Duration::from_millis(10);
 /// A decision looks at every host, so a larger pool gathers more changes for each.
 const SETTLE_PER_HOST: Duration = Duration::from_micros(50);
+/// It looks at every unfinished job too, and commits wait meanwhile. So it is followed by a rest of so many times its length.
+const REST_PER_DECISION: u32 = 15;
+const REST_MAX: Duration = Duration::from_secs(1);
+/// In a pool with more jobs than this, a new one waits for the next of those decisions.
+pub(crate) const JOBS_DECIDED_AT_ONCE_MAX: usize = 128;
 
 /// Runs the jobs until the term ends.
 pub(crate) async fn run(term: &Arc<Term>) -> Infallible {
     let schedule = async {
         let mut changes = term.changes();
         loop {
+            let began_at = Instant::now();
             term.handle(Event::Tick);
+            if term.state().jobs.len() > JOBS_DECIDED_AT_ONCE_MAX {
+                sleep((REST_PER_DECISION * began_at.elapsed()).min(REST_MAX)).await;
+            }
             if timeout(TICK, changes.changed()).await.is_ok() {
                 let hosts = term.state().hosts.len() as u32;
                 sleep((SETTLE_PER_HOST * hosts).clamp(SETTLE, TICK)).await;
