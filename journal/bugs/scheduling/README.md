@@ -95,3 +95,6 @@
 | [Breaches](a-breach-cost-a-day.md) | One breach of the memory limit cost a day of the slowest plan, and two failed the job. |
 | [G33, G58](g58-a-longer-timeout-in-place-of-a-fix.md) | A dead link held up 128 hosts for over 30 s, since a longer timeout stood in place of a fix. |
 | [MA1, MA2](ma1-a-narrow-link-on-whole-layers.md) | A narrow link and a slow disk were left out late, and faults were dated late. |
+| [CN3](cn3-the-pace-of-other-saves.md) | After `save.every` was raised, a sound job was stalled, and a pause discarded its steps. |
+| [CN1, CN17, RC16](cn1-cn17-rc16-reservations-and-the-cap-on-hosts.md) | Reservations grew or were not met, and a cap on hosts was passed. |
+| [CN2, CN6, CN9](cn2-cn6-cn9-ways-past-the-bounds-on-disk.md) | Forks, equal files, more copies and revoked users passed the bounds on disk, and sound jobs waited for good. |

@@ -23,3 +23,4 @@
 | [sweeps](sweeps.md) | A sweep is a section of its jobs' files, and the leader cancels those that diverge or fall 15% behind. |
 | [time-spent-awake](time-spent-awake.md) | A process that has stood still blames nobody for that time. |
 | [serving-again-on-128-machines](serving-again-on-128-machines.md) | Where the time after a fault goes on 128 machines, and what the shorter timeouts did there. |
+| [what-a-job-takes-of-the-disks](what-a-job-takes-of-the-disks.md) | One function counts a job's bytes: its peak for a cap, and what it needs for the default bound. |
