@@ -98,3 +98,4 @@
 | [CN3](cn3-the-pace-of-other-saves.md) | After `save.every` was raised, a sound job was stalled, and a pause discarded its steps. |
 | [CN1, CN17, RC16](cn1-cn17-rc16-reservations-and-the-cap-on-hosts.md) | Reservations grew or were not met, and a cap on hosts was passed. |
 | [CN2, CN6, CN9](cn2-cn6-cn9-ways-past-the-bounds-on-disk.md) | Forks, equal files, more copies and revoked users passed the bounds on disk, and sound jobs waited for good. |
+| [A long queue](a-long-queue-slowed-the-running-jobs.md) | Submissions to a long queue slowed the running jobs to a sixth. |
