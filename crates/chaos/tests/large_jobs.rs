@@ -60,6 +60,12 @@ fn await_the_first_turn(cluster: &mut Scripted<'_>) {
     assert_eq!(cluster.committed_step(), Some(0));
 }
 
+/// What the job says of the time from its first fault until its experts served.
+fn serving_s(cluster: &Scripted<'_>) -> Option<f64> {
+    let job = cluster.job("job")?;
+    job.recovering.and_then(|it| it.serving_seconds).or_else(|| job.recoveries.first()?.serving_seconds)
+}
+
 fn links_of(host: Node) -> Vec<(Node, Node)> {
     (0..HOSTS).filter(|&other| other != host).map(|other| (other, host)).collect()
 }
@@ -92,15 +98,23 @@ fn experts_serve_soon_after_a_link_has_died_and_the_job_says_how_soon() {
         await_the_first_turn(cluster);
         let cut_at_s = cluster.now_s();
         cluster.cut(&[(0, 70)]);
-        let shown_s = |cluster: &Scripted<'_>| {
-            let job = cluster.job("job")?;
-            job.recovering
-                .and_then(|it| it.serving_seconds)
-                .or(job.recoveries.first().and_then(|it| it.serving_seconds))
-        };
-        cluster.poll_until("the experts serve again", 100, |it| shown_s(it).is_some());
-        let (taken_s, shown_s) = (cluster.now_s() - cut_at_s, shown_s(cluster).unwrap());
+        cluster.poll_until("the experts serve again", 100, |it| serving_s(it).is_some());
+        let (taken_s, shown_s) = (cluster.now_s() - cut_at_s, serving_s(cluster).unwrap());
         assert!(taken_s < 25.0 && (taken_s - shown_s).abs() < 3.0, "{taken_s} s, shown as {shown_s}");
+    });
+}
+
+/// The few microbatches that run again reach only some of each layer's replicas, and then have the whole way back before them.
+#[test]
+fn experts_serve_once_any_replica_of_theirs_does() {
+    run(|cluster| {
+        await_the_first_turn(cluster);
+        cluster.disrupt(&[60], Disruption::Kill);
+        cluster.poll_until("the experts serve again", 10, |it| serving_s(it).is_some());
+        let served_at_s = cluster.now_s();
+        cluster.poll_until("step 1 is saved", 10, |it| it.committed_step() == Some(1));
+        let (serving_s, rest_s) = (serving_s(cluster).unwrap(), cluster.now_s() - served_at_s);
+        assert!(rest_s > 1.0, "they served after {serving_s} s, and {rest_s} s before the commit");
     });
 }
 

@@ -184,11 +184,12 @@ impl Pass {
         self.control.outcome.wait().await;
     }
 
-    /// Completes once this host's experts have processed tokens again, or have no more to process.
+    /// Completes once this host's experts have processed tokens again, here or on another replica, or have no more to process.
     pub async fn serves(&self) {
         let LotControl { open, meter, .. } = &self.control;
-        let before = meter.progress();
+        let (before, times_served) = (meter.progress(), open.times_served());
         while open.is_open()
+            && open.times_served() == times_served
             && meter.progress().parts_done == before.parts_done
             && before.parts_done < before.parts
         {

@@ -32,4 +32,12 @@ The better fix is to send a late write to another stable disk, with no new gener
 **Cause.** A fault was dated by the last task of the host that had stopped first. Hosts compute around a dead link or a slow part, so that was up to 39 s late.
 
 **Fix.** A dead link dates from the start of its silence, and a slow part from its severe symptom, but neither from before the last saved step. The test is `experts_serve_soon_after_a_link_has_died_and_the_job_says_how_soon`.
+`a_job_with_long_steps_does_not_stand_still_for_a_slow_disk` had read its standstill from that figure, which became 16.3 s with no change in what the job did. It now takes the standstill from the clock, with the same 15 s.
 A fault still counts only from when the job first met it. After a power cut of all machines the figure runs from the last saved step, since nobody has seen the fault.
+
+## The end of a recovery
+
+**Cause.** The leader waited for every host to say that its experts had processed tokens. On whole layers the few microbatches that run again reach only some replicas of a layer, and the others said so only when the pass ended.
+In one run on machines that was 41 s after a cut. So this part of the figure was too high, and the experts had served long before.
+
+**Fix.** After a fault the steward notes which layers have computed on any replica, and tells all hosts once that is all of them. A layer then counts as a whole, and not expert by expert. The test is `experts_serve_once_any_replica_of_theirs_does`.

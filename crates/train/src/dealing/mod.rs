@@ -82,6 +82,8 @@ pub(crate) struct Dealing {
     /// Set once the pass is complete.
     pub last_word: SetOnce<LastWord>,
     spans: Vec<Span>,
+    /// Only the steward knows.
+    finishes_an_earlier_pass: bool,
     credits: Credits,
     standing: Arc<Mutex<Standing>>,
     state: Mutex<State>,
@@ -166,6 +168,7 @@ impl Dealing {
         let (arrivals, unstarted) = mpsc::unbounded();
         peers.discard_earlier();
         Ok(Self {
+            finishes_an_earlier_pass: routes.is_some(),
             book: routes.map_or_else(|| Ok(Book::default()), |it| Book::from_bytes(&it))?,
             steward,
             gone: open.watch_gone(),

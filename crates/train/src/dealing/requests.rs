@@ -46,6 +46,8 @@ pub(super) enum Request {
         /// The hosts whose samples have yet to be checked before any of those sums count.
         unchecked: Vec<usize>,
     },
+    /// From the steward: since the last fault, some replica of every span has computed. The others may get no work in this pass.
+    Served,
 }
 
 impl Dealing {
@@ -92,6 +94,10 @@ impl Dealing {
                 }
                 (Request::HasAll { span }, _) if span < self.spans.len() => self.close(span),
                 (Request::Used { span }, _) if span < self.spans.len() => self.return_credit(span, from),
+                (Request::Served, _) => {
+                    batch.context.serving.finish();
+                    self.open.note_served();
+                }
                 (Request::Leaving { ranks }, _) => self.open.note_leavers(&ranks),
                 (Request::Complete { out, handed_in, unchecked }, _) => {
                     self.complete(&out, LastWord { handed_in, unchecked });

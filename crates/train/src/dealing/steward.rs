@@ -32,6 +32,8 @@ pub(super) struct Steward {
     ledger: Mutex<Ledger>,
     /// The ranks that have taken work and have yet to be checked, each with the spans of that work.
     unchecked: Mutex<BTreeMap<usize, BTreeSet<usize>>>,
+    /// After a fault, the spans that have not computed since.
+    unserved: Mutex<Option<BTreeSet<usize>>>,
     changed: Notify,
 }
 
@@ -84,11 +86,20 @@ fn outlives(dealing: &Dealing, context: &Context, without: &BTreeSet<usize>) -> 
 
 impl Steward {
     pub fn new(ledger: Ledger) -> Self {
-        Self { ledger: Mutex::new(ledger), unchecked: Mutex::default(), changed: Notify::new() }
+        Self {
+            ledger: Mutex::new(ledger),
+            unchecked: Mutex::default(),
+            unserved: Mutex::default(),
+            changed: Notify::new(),
+        }
     }
 
     pub fn replays(&self) -> usize {
         self.ledger.lock().replays()
+    }
+
+    fn note_computed(&self, span: usize) {
+        self.unserved.lock().iter_mut().for_each(|spans| _ = spans.remove(&span));
     }
 
     pub fn hear(&self, dealing: &Dealing, from: usize, report: Report) -> Result<(), TrainError> {
@@ -99,6 +110,8 @@ impl Steward {
         self.changed.notify_one();
         match report {
             Report::Taken { run: run @ Run { number, microbatch }, span, is_repeat, is_trusted } => {
+                // A run is dealt on while its experts compute.
+                span.checked_sub(1).into_iter().for_each(|before| self.note_computed(before));
                 if !is_trusted {
                     self.unchecked.lock().entry(from).or_default().insert(span);
                 }
@@ -115,6 +128,7 @@ impl Steward {
             }
             Report::Ended { run, span, is_whole } => {
                 ledger.end(run, span, from, is_whole);
+                is_whole.then(|| self.note_computed(span));
                 Ok(())
             }
             Report::NoRoom { run, at, attempt } => {
@@ -175,7 +189,13 @@ impl Steward {
         let (mut deals, mut open) = (FuturesUnordered::new(), Vec::from_iter(0..dealing.spans.len()));
         let (mut out, mut notices) = (dealing.open.watch_out(), dealing.open.watch_notices());
         notices.mark_changed();
+        if dealing.finishes_an_earlier_pass {
+            out.mark_changed();
+        }
         loop {
+            if out.has_changed().is_ok_and(|has_changed| has_changed) {
+                *self.unserved.lock() = Some((0..dealing.spans.len()).collect());
+            }
             if notices.has_changed().is_ok_and(|has_changed| has_changed) {
                 let notices = notices.borrow_and_update().clone();
                 self.let_leave(dealing, batch, &notices)?;
@@ -206,6 +226,10 @@ impl Steward {
                     let mut counted = hosts.filter(|rank| !ledger.out().contains(rank));
                     return counted.try_for_each(|rank| dealing.request(rank, &word));
                 }
+                if self.unserved.lock().take_if(|spans| spans.is_empty()).is_some() {
+                    let mut counted = hosts.clone().filter(|rank| !ledger.out().contains(rank));
+                    counted.try_for_each(|rank| dealing.request(rank, &Request::Served))?;
+                }
                 for span in open.extract_if(.., |&mut span| ledger.has_all(span) && ledger.out().is_empty()) {
                     let mut replicas = dealing.spans[span].replicas.iter();
                     replicas.try_for_each(|it| dealing.request(it.rank, &Request::HasAll { span }))?;
@@ -216,7 +240,7 @@ impl Steward {
                 biased;
                 Some(dealt) = deals.next() => dealt.map(|(run, rank)| self.ledger.lock().note_dealt(run, rank))?,
                 () = self.changed.notified() => {}
-                Ok(()) = out.changed() => {}
+                Ok(()) = out.changed() => out.mark_changed(),
                 Ok(()) = notices.changed() => notices.mark_changed(),
             }
         }

@@ -8,7 +8,7 @@
 //! - The steward alone decides who hands in its share. Such a *leaver* is out as soon as its link has ended, which is no fault.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 
 use tokio::sync::{SetOnce, watch};
 use trimtab_net::collectives::{Communicator, MeshError, MeshErrorKind};
@@ -53,6 +53,7 @@ pub(super) struct Outages {
     wound_up: SetOnce<()>,
     /// Whether the steward has said so. Hosts that are quicker to seal their shares then close their links.
     is_complete: AtomicBool,
+    times_served: AtomicU32,
 }
 
 impl OpenLot {
@@ -75,6 +76,15 @@ impl OpenLot {
 
     pub(crate) fn note_complete(&self) {
         self.0.outages.is_complete.store(true, Relaxed);
+    }
+
+    /// Rises whenever its steward says that every layer has computed since the last fault.
+    pub fn times_served(&self) -> u32 {
+        self.0.outages.times_served.load(Relaxed)
+    }
+
+    pub(crate) fn note_served(&self) {
+        self.0.outages.times_served.fetch_add(1, Relaxed);
     }
 
     /// Tells that pass that its generation is over.
