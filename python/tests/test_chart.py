@@ -48,8 +48,8 @@ JOB = {
 }
 
 
-def render(values):
-    with helm_python.Chart.load(CHART) as chart:
+def render(values, folder=CHART):
+    with helm_python.Chart.load(folder) as chart:
         chart.validate_schema(values)
         files = chart.render(values, name="lab", namespace="research")
     texts = (text for name, text in files.items() if name.endswith(".yaml"))
@@ -112,6 +112,23 @@ def test_spot_hosts_have_their_notice_and_neither_a_volume_nor_a_budget_nor_a_vo
     assert "volumeClaimTemplates" not in spot and {"name": "state", "emptyDir": {}} in pod["volumes"]
     assert ("PodDisruptionBudget", "lab-spot") not in of
     assert of["ConfigMap", "lab"]["data"]["hosts"] == "4"
+
+
+@pytest.mark.parametrize("spot_hosts", [{}, {"spotHosts": {"replicas": 2}}])
+def test_an_upgrade_that_reuses_the_values_of_the_first_chart_gets_the_later_defaults(tmp_path, spot_hosts):
+    first_keys = {
+        "hosts": "replicas cpus memory storage storageClassName antiAffinity extraArgs nodeSelector tolerations",
+        "servers": "replicas resources antiAffinity extraArgs nodeSelector tolerations",
+        "etcd": "replicas resources storage storageClassName antiAffinity nodeSelector tolerations",
+    }
+    others = "image data s3 archive encrypt existingSecret service serviceAccountName clusterDomain"
+    today = yaml.safe_load((CHART / "values.yaml").read_text())
+    first = {part: {key: today[part][key] for key in keys.split()} for part, keys in first_keys.items()}
+    # Helm then takes the installed chart's values for those of the new one.
+    reusing = shutil.copytree(CHART, tmp_path / "trimtab")
+    (reusing / "values.yaml").write_text(yaml.safe_dump(first | {key: today[key] for key in others.split()}))
+    values = LEAST | {"existingSecret": "mine"} | spot_hosts
+    assert render(values, reusing) == render(values)
 
 
 def test_a_leader_has_time_to_stop_and_a_spot_pod_fits_its_nodes_shutdown_and_disk():

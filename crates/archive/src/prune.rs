@@ -12,6 +12,7 @@
 //! - On S3 a file is set aside by a copy and a deletion. No other prune clears the copy while that deletion may yet be sent.
 //! - That copy takes room. So the smallest files go first, and what has been set aside is deleted as soon as a copy fails.
 //! - A file that no index has led to may be part of a copy in progress, so it stays for a day.
+//! - A manifest of a later step than any index has may be all that is left of its job, so it stays with all files since that index.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -46,7 +47,7 @@ pub struct Pruned {
     pub dry_run: bool,
     /// The jobs that had something to remove, or that could not be pruned.
     pub jobs: Vec<PrunedJob>,
-    /// The size of the superseded files that stay for now, since a restore or a copy that is under way may need them.
+    /// The size of the files that no remaining index leads to, and that stay since a restore or a copy may need them.
     #[serde(default)]
     pub spared_bytes: u64,
 }
@@ -158,10 +159,13 @@ impl Pruner<'_> {
         going.files.extend(
             String::from_utf8_lossy(backlog.as_deref().unwrap_or_default()).lines().filter_map(FileId::parse),
         );
-        // Files of a later step than any index has may be all that is left of it.
         let last_step = staying.steps.last().copied();
+        // A copy writes its manifests last, and nothing can be restored without one.
+        let manifests = catalog.readable_files().into_iter().filter(|file| file.kind == Kind::Manifest);
+        let last_manifest = manifests.map(|file| file.step).max();
         let is_spent = |(file, written): &(&FileId, &SystemTime)| {
-            let is_a_leftover = Some(file.step) <= last_step && self.is_old(**written);
+            let may_be_restored = Some(file.step) > last_step && Some(file.step) <= last_manifest;
+            let is_a_leftover = !may_be_restored && self.is_old(**written);
             !staying.files.contains(file) && (going.files.contains(file) || is_a_leftover)
         };
         let mut spent = Vec::from_iter(catalog.files.iter().filter(is_spent).map(|(file, _)| file));
@@ -188,7 +192,8 @@ impl Pruner<'_> {
         if report != PrunedJob::default() || !set_aside.is_empty() {
             self.check_intact(&catalog, &staying.files).await?;
         }
-        *spared_bytes += self.spared_bytes(&catalog, &staying, &going);
+        let is_spared = |it: &(&FileId, &SystemTime)| !staying.files.contains(it.0) && !is_spent(it);
+        *spared_bytes += catalog.files.iter().filter(is_spared).map(|(file, _)| file.bytes).sum::<u64>();
         if dry_run {
             return Ok(report);
         }
@@ -251,15 +256,6 @@ impl Pruner<'_> {
             }
         }
         self.delete_unless_needed(set_aside, &mut needed).await
-    }
-
-    /// The size of what an interrupted prune or copy has left, and is too recent to go.
-    fn spared_bytes(&self, catalog: &Catalog, staying: &Reach, going: &Reach) -> u64 {
-        let is_spared = |(file, written): &(&FileId, &SystemTime)| {
-            let has_no_index = !staying.files.contains(file) && !going.files.contains(file);
-            has_no_index && Some(&file.step) <= staying.steps.last() && !self.is_old(**written)
-        };
-        catalog.files.iter().filter(is_spared).map(|(file, _)| file.bytes).sum()
     }
 
     /// Gives what stays and what goes.

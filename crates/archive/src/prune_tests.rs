@@ -87,6 +87,29 @@ async fn a_kept_step_does_not_give_way_to_a_copy_that_has_lost_its_frozen_weight
 }
 
 #[tokio::test]
+async fn an_interrupted_copy_of_a_later_step_goes_after_a_day_unless_it_has_its_manifest() {
+    for (has_an_index, has_its_manifest) in [(true, false), (true, true), (false, false), (false, true)] {
+        let scene = Scene::new(Archive::on("memory", InMemory::new())).await;
+        let frozen = scene.frozen_shard("ours");
+        if has_an_index {
+            scene.add(&[&frozen, &scene.manifest(5, &frozen, &[])], &[]).await;
+        }
+        let shard = File::new(scene.id.clone(), 9, 1, Kind::Shard, "later".into());
+        let manifest = scene.manifest(9, &shard, &[]);
+        let left = Vec::from_iter([&shard].into_iter().chain(has_its_manifest.then_some(&manifest)));
+        for file in &left {
+            scene.archive.write(file.id(), file.bytes().clone()).await.unwrap();
+        }
+        let bytes = left.iter().map(|file| file.id().bytes).sum::<u64>();
+        for (weeks_later, stays) in [(0, true), (1, has_its_manifest)] {
+            let pruned = scene.archive.prune_at(SystemTime::now() + weeks_later * WEEK, false).await.unwrap();
+            assert_eq!((scene.has(&shard).await, pruned.spared_bytes), (stays, u64::from(stays) * bytes));
+        }
+        assert_eq!(scene.has(&frozen).await, has_an_index);
+    }
+}
+
+#[tokio::test]
 async fn a_finding_after_a_prune_marks_a_job_that_another_pool_has_archived_again() {
     let mut scene = Scene::new(Archive::on("memory", InMemory::new())).await;
     let frozen = scene.frozen_shard("first");

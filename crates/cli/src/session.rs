@@ -8,10 +8,11 @@ use std::path::Path;
 use std::time::Duration;
 
 use trimtab_launcher::cluster::{
-    Access, ClusterLock, Folder, HostList, KnownHost, Layout, Lifetime, Role, Running,
+    Access, ClusterLock, Folder, HostList, KnownHost, Layout, Lifetime, Role, Running, binding,
+    check_needs_no_migration,
 };
 use trimtab_launcher::failure::{BadInput, Outcome};
-use trimtab_launcher::process::presence;
+use trimtab_launcher::process::presence::{self, Presence};
 use trimtab_pool::api::{HostState, HostStatus};
 use trimtab_pool::{Client, ClientConfig, ClientError, Token};
 
@@ -27,6 +28,11 @@ pub struct Session {
 
 /// Reaches the cluster in `dir`, or without one the pool that the environment names.
 pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
+    connect_for(dir, false).await
+}
+
+/// Like [`connect`], but a dry run is refused a stopped cluster that a start would migrate.
+pub async fn connect_for(dir: Option<&Path>, is_dry_run: bool) -> Outcome<Session> {
     let Some(dir) = dir else {
         return Ok(Session { client: Client::from_env()?, stopped: false, local: None });
     };
@@ -35,6 +41,9 @@ pub async fn connect(dir: Option<&Path>) -> Outcome<Session> {
     let running = match lock.running()? {
         Some(running) => running,
         None => {
+            if is_dry_run {
+                check_needs_no_migration(&folder)?;
+            }
             let mut running = lock.start(Layout::read_to_start(&folder)?.for_visit()?)?;
             if let Some(missing) = running.ready(list_hosts).await? {
                 tracing::warn!("{}", missing.text);
@@ -84,12 +93,18 @@ impl Session {
         self.local.as_ref().map(|(running, _)| running.folder.path())
     }
 
-    /// Lets a host that is bound to a machine start on any. Says whether it was bound.
-    pub fn unpin(&self, host: &str) -> Outcome<bool> {
-        let Some((Running { folder, layout, .. }, _)) = &self.local else { return Ok(false) };
-        let is_placed = layout.settings.host_disks.is_some() && !layout.is_local(Role::Host);
-        let is_its_host = (0..layout.count(Role::Host)).any(|index| Role::Host.id(index) == host);
-        Ok(is_placed && is_its_host && presence::clear(&folder.presences().join(host))?)
+    /// The last process of a host that a local cluster binds to a machine.
+    pub fn binding(&self, host: &str) -> Option<Presence> {
+        self.local.as_ref().and_then(|(running, _)| binding::of(&running.folder, &running.layout, host))
+    }
+
+    /// Lets a host start on any machine, if it still has the binding that it `had`. Says whether it had one.
+    pub fn release(&self, host: &str, had: Option<Presence>) -> Outcome<bool> {
+        if let Some((running, _)) = self.local.as_ref().filter(|_| had.is_some() && self.binding(host) == had)
+        {
+            binding::release(&running.folder, host)?;
+        }
+        Ok(had.is_some())
     }
 
     /// Does `work`, unless the cluster was that of a `trimtab run` which ends first. The session then reaches the folder

@@ -89,3 +89,4 @@
 | [CN7, TB5](cn7-tb5-values-that-a-sweep-lost.md) | A sweep lost the values of `epochs` and of zero steps, and mixed rules. |
 | [CN20, CN21](cn20-cn21-a-parents-losses.md) | A parent's held-out losses counted as its fork's. |
 | [RS5](rs5-another-type-of-rope.md) | A fork could not change the type of RoPE's scaling. |
+| [CN19](cn19-the-progress-lines-own-guess.md) | The progress line had its own guess of the time left, which ignored a ramp. |

@@ -82,3 +82,4 @@
 | [TC3](tc3-a-prune-before-a-finding.md) | A prune removed the only index that a later finding could mark (open). |
 | [TC4](tc4-a-faulty-machine-under-another-id.md) | A quarantined spot machine trains again under another id. |
 | [TC6](tc6-a-third-failed-checksum.md) | The third host to fail a checksum in one job got no probation, and marked no other job. |
+| [OP10](op10-an-interrupted-copy-stayed.md) | A prune never removed an interrupted copy of a later step. |

@@ -52,3 +52,8 @@
 | [OU1](ou1-a-repeated-sigterm.md) | A repeated SIGTERM ended a host at once. |
 | [Notices](notices-of-other-systems.md) | Kubernetes, Ray, Slurm and the clouds gave notices that hosts missed or misjudged. |
 | [A stopped fleet](a-stopped-fleet-had-one-copy.md) | `cluster down` left a fleet's jobs with one copy. |
+| [OP7](op7-a-forgotten-host-stayed-bound.md) | A host that was forgotten without `--dir` stayed bound to its dead machine. |
+| [OP8](op8-spot-hosts-before-stable-ones.md) | At a first start, spot hosts took the stable hosts' machines. |
+| [OP9](op9-a-setting-that-an-old-supervisor-dropped.md) | After a rolling upgrade, `cluster up --storage-only` did nothing. |
+| [G48](g48-a-step-ended-for-another-node.md) | A step of spot hosts was ended for a host that waited for another node. |
+| [Reused values](reused-values-of-the-chart.md) | `helm upgrade --reuse-values` rendered hosts without their later settings. |

@@ -13,4 +13,4 @@ The notice is a line on the input of `srun`, which reaches every task. `srun` tu
 
 **Test.** `a_step_of_spot_hosts_gives_up_the_room_that_a_stable_host_waits_for`, on Slurm.
 
-**Cost.** The stable host waits about 35 s. The supervisor does not know where the idle cores are, so a step may be ended for a host that waits elsewhere, as for a machine that is down.
+**Cost.** The stable host waits about 35 s. The supervisor did not know where the idle cores are, so a step could be ended for a host that waited elsewhere, until [G48](g48-a-step-ended-for-another-node.md).

@@ -17,8 +17,7 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 
 | Ids | Subject |
 |---|---|
-| OP7 to OP11 | The fleet guide's commands on Slurm, a prune's leftovers, and a dry run that upgrades a pool. |
-| CN19, DH1 to DH7 | The figures of progress and of changes are wrong. |
+| DH4, DH7 | A notice has no row of its own between two saves, and a new leader does not know it as a cause. |
 | MA1, MA2, MA7 | Experts serve late on 128 machines. |
 | G37 | On tight stable disks, the first save after a loss of all spot hosts costs restarts, since second copies have filled them. |
 | G70 | The archive misses its six hours if many large jobs queue for it, or if no leader lasts for a whole copy. |

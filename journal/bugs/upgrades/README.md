@@ -23,3 +23,4 @@
 | [KP4, KP6](kp4-kp6-keys-that-the-last-release-lacks.md) | Keys that `1e2aad9c` cannot read. |
 | [Rules in a report](the-rules-in-an-earlier-jobs-report.md) | The number in the report of a job of `79db17ff` left out its keys. |
 | [OP6](op6-an-earlier-server-on-an-empty-store.md) | A server of the previous release dropped confirmed orders. |
+| [OP11](op11-a-dry-run-upgraded-a-pool.md) | A dry run upgraded a stopped pool for good. |

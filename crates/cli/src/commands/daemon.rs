@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use trimtab_checkpoint::HostId;
 use trimtab_checkpoint::files::{Identity, IdentityError, Owner, SEAL_RENEWAL, pool_id};
-use trimtab_launcher::cluster::{Role, create_private};
+use trimtab_launcher::cluster::{Role, binding, create_private};
 use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_launcher::process::presence::{self, Claim, Presence};
 use trimtab_launcher::process::{machine_name, raise_open_file_limit};
@@ -85,6 +85,15 @@ impl Daemon {
                  not return, run `trimtab drain {host} --forget --dir DIR`",
                 machine_name()
             ))),
+        }
+    }
+
+    /// Ends a host's binding to its machine, if this process is in a cluster.
+    pub fn host_releaser(&self) -> impl Fn(&str) -> Result<(), String> + Send + Sync + use<> {
+        let presences = self.register.clone();
+        move |host| {
+            let released = presences.iter().try_for_each(|folder| binding::release_in(folder, host));
+            released.map_err(|(Failure::BadInput(error) | Failure::Other(error))| format!("{error:#}"))
         }
     }
 

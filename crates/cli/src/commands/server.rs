@@ -167,6 +167,7 @@ async fn serve(args: Args) -> Outcome {
     let listen = args.api.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let listen = listen.ok_or_else(|| Failure::bad_input(format!("--api {} names no address", args.api)))?;
     let folders = Vec::from_iter(args.archive.iter().map(PathBuf::from));
+    let release_host = Arc::new(args.daemon.host_releaser());
     let keys = [args.tls.tls_key, args.etcd_tls.etcd_key].into_iter().flatten();
     let secrets = keys.chain([args.token_file, args.daemon.secret_file]).collect();
     let api = ApiConfig {
@@ -179,6 +180,7 @@ async fn serve(args: Args) -> Outcome {
         archive: args.archive,
         archive_id: args.archive_id,
         store,
+        release_host,
     };
     let (mut terminate, last_role) = (signal(SignalKind::terminate())?, roles.clone());
     let mut terminate_pool = signal(SignalKind::user_defined1())?;

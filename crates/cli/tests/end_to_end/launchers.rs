@@ -12,7 +12,9 @@ use std::process::Stdio;
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::{Value, json};
 
-use crate::support::{Background, Process, Workspace, digests, is_alive, reserved_port, signal, wait_until};
+use crate::support::{
+    Background, PROGRAM, Process, Workspace, digests, is_alive, reserved_port, signal, wait_until,
+};
 
 /// One of a backend's daemons. Dropping it ends every process that it started.
 struct Daemon(Background);
@@ -321,10 +323,10 @@ fn a_step_of_spot_hosts_gives_up_the_room_that_a_stable_host_waits_for() {
     workspace.run("cluster down --dir pool");
 }
 
-/// A stand-in for Slurm that is slow to place a host on a named machine, and notes each host in `placed`.
+/// A stand-in for Slurm that is slow to place a host on a named machine, or a stable one with `--slow`, and notes each host in `placed`.
 fn imitate_slurm(workspace: &mut Workspace) {
     let srun = format!(
-        r#"case "$*" in *--nodelist=gone*) exit 1;; *--nodelist=*) sleep 2;; esac
+        r#"case "$*" in *--nodelist=gone*) exit 1;; *--nodelist=*|*--comment=h*--slow*) sleep 2;; esac
         while [ "${{1#--}}" != "$1" ]; do case "$1" in --comment=*) echo "${{1#*=}}" >> {:?};; esac; shift; done
         exec "$@""#,
         workspace.path("placed")
@@ -352,6 +354,53 @@ fn a_released_host_is_placed_after_those_that_are_bound_to_a_machine() {
     workspace.run(up);
     let placed = fs::read_to_string(workspace.path("placed")).unwrap();
     assert_eq!(placed.lines().position(|host| host == "h0"), Some(2), "{placed}");
+}
+
+#[test]
+fn spot_hosts_are_placed_after_the_stable_ones_of_a_new_pool() {
+    for disks in ["--host-disks disks", "--shared-disks"] {
+        let mut workspace = Workspace::new();
+        imitate_slurm(&mut workspace);
+        workspace
+            .run(&format!("cluster up --dir pool --hosts 2 --spot 1 --on slurm {disks} --srun-arg=--slow"));
+        let placed = || fs::read_to_string(workspace.path("placed")).unwrap();
+        wait_until("the spot host", || placed().contains("p0"));
+        assert_eq!(placed().lines().position(|host| host == "p0"), Some(2), "{}", placed());
+    }
+}
+
+#[test]
+fn a_host_that_is_forgotten_through_the_api_alone_starts_on_another_machine() {
+    let mut workspace = Workspace::new();
+    imitate_slurm(&mut workspace);
+    let up = "cluster up --dir pool --hosts 3 --on slurm --host-disks disks";
+    workspace.run(&format!("{up} --no-restart"));
+    let (host, listing) = (workspace.process("pool", "h1"), workspace.listing("pool"));
+    host.kill();
+    move_to_a_dead_machine(&workspace, &host);
+    workspace.environment.extend([("TRIMTAB_URL", listing.url), ("TRIMTAB_TOKEN", listing.token)]);
+    assert_eq!(workspace.run("drain h1 --forget")[0]["forgotten"], true);
+    assert_eq!(workspace.run(&format!("{up} --no-restart"))[0]["hosts"], 3);
+}
+
+#[test]
+fn a_supervisor_of_another_release_is_replaced_only_for_a_setting_that_it_does_not_know() {
+    let workspace = Workspace::new();
+    let other = workspace.path("other").display().to_string();
+    assert!(workspace.command("cp", PROGRAM).arg(&other).status().unwrap().success());
+    assert!(workspace.command(&other, "cluster up --dir pool --hosts 1").output().unwrap().status.success());
+    let server = workspace.process("pool", "s0").pid;
+    workspace.run("cluster up --dir pool --hosts 2");
+    assert_eq!(workspace.process("pool", "s0").pid, server);
+
+    // An earlier release saves the layout without the settings of later ones.
+    let file = workspace.path("pool/control/layout.json");
+    let mut layout: Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    layout["settings"].as_object_mut().unwrap().remove("storage_only").unwrap();
+    fs::write(&file, layout.to_string()).unwrap();
+    workspace.run("cluster up --dir pool --hosts 2 --storage-only 1");
+    assert_ne!(workspace.process("pool", "s0").pid, server);
+    assert_eq!(workspace.run("hosts --dir pool").len(), 3);
 }
 
 #[test]

@@ -202,6 +202,23 @@ fn a_migration_that_was_interrupted_is_finished_by_the_next_start_and_never_repe
 }
 
 #[test]
+fn a_dry_run_does_not_migrate_a_stopped_pool() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2 --archive archive");
+    workspace.run("cluster down --dir pool");
+    let [earlier, ours] = [1, 2].map(|format| workspace.path(&format!("pool/control/_format-{format}")));
+    fs::rename(&ours, &earlier).unwrap();
+    let lines = ["submit job.toml --dry-run --dir pool", "archive prune --dry-run --dir pool"];
+    for line in lines {
+        let ended = workspace.try_run(line);
+        assert!(ended.status == Some(2) && ended.stderr.contains("an earlier release"), "{ended:?}");
+        assert!(earlier.exists() && !ours.exists());
+    }
+    workspace.run("queue --dir pool");
+    lines.into_iter().for_each(|line| drop(workspace.run(line)));
+}
+
+#[test]
 fn a_pool_keeps_the_files_and_the_retired_keys_of_a_job_that_it_cannot_resume() {
     let (workspace, _) = with_the_old_job("ea8e7e9");
     workspace.run("cluster up --dir run --hosts 1");

@@ -1,5 +1,7 @@
 //! `trimtab run`: the same result on any hosts and through any end, and no process left behind.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -7,7 +9,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::job_process::job_process;
-use crate::support::{Workspace, digests, is_alive, signal, wait_for, wait_until};
+use crate::support::{Background, PROGRAM, Workspace, digests, is_alive, signal, wait_for, wait_until};
 
 fn sum<'a>(numbers: impl IntoIterator<Item = &'a Value>) -> u64 {
     numbers.into_iter().map(|number| number.as_u64().unwrap()).sum()
@@ -255,4 +257,22 @@ fn a_folder_takes_another_job_whoever_has_deleted_its_own() {
     std::fs::write(workspace.path("run/control/job.json"), recorded).unwrap();
     assert_ne!(digests(&workspace.run(&format!("{run} --set seed=2"))), first);
     assert!(workspace.try_run(run).stderr.contains("holds a different job"));
+}
+
+#[test]
+fn the_progress_line_has_the_time_left_that_the_pool_gives_for_a_ramp() {
+    let workspace = Workspace::new();
+    workspace.run("cluster up --dir pool --hosts 2");
+    // The steps after the ramp are 16,384 times as large, which dwarfs any change of pace between the two readings.
+    let ramp = "tokens_per_step=[{from_step=1,tokens=64},{from_step=100000,tokens=1048576}]";
+    let line = format!("submit job.toml --dir pool --id ramp --hosts 2 --set steps=200000 --set {ramp}");
+    let mut command = workspace.command(PROGRAM, &line);
+    let mut follower = Background(command.stderr(Stdio::piped()).spawn().unwrap());
+    let lines = BufReader::new(follower.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let mut times = lines.filter_map(|line| Some(line.strip_suffix(" left")?.rsplit(' ').next()?.to_owned()));
+    let shown = times.next().unwrap();
+    let (count, unit) = shown.split_at(shown.len() - 1);
+    let unit_seconds = [1.0, 60.0, 3600.0, 86_400.0, 604_800.0, 31_536_000.0]["smhdwy".find(unit).unwrap()];
+    let left = wait_for("the time left", || workspace.ask("status ramp")["seconds_left"].as_f64());
+    assert!(count.parse::<f64>().unwrap() * unit_seconds > left / 200.0, "{shown}, and not {left} s");
 }

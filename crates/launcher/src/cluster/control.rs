@@ -127,8 +127,10 @@ impl ClusterLock {
         let Some(supervisor) = Presence::of(&self.folder.supervisor()) else { return Ok(false) };
         let before = Layout::read(&self.folder)?;
         let promoted = before.promoted_in(layout);
-        // The supervisor of an earlier release would leave those hosts as they are.
-        if !before.grows_into(layout) || !promoted.is_empty() && !runs_this_program(&supervisor) {
+        // The supervisor of an earlier release would leave those hosts as they are, and drop a setting that it does not know.
+        let is_understood = runs_this_program(&supervisor)
+            || promoted.is_empty() && before.has_saved_each_setting_changed_in(layout, &self.folder);
+        if !before.grows_into(layout) || !is_understood {
             return Ok(false);
         }
         supervisor_is_here(&supervisor)?;

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use trimtab_metastore::EtcdMember;
 
 use super::folder::{Folder, write_private};
@@ -347,6 +348,16 @@ impl Layout {
             && self.settings.stable_hosts() <= next.settings.stable_hosts()
             // The supervisor cannot stop a single host on another machine.
             && (self.is_local(Role::Host) || self.promoted_in(next).is_empty())
+    }
+
+    /// Whether the file that this was read from names each setting that `next` changes. The supervisor has written that
+    /// file, so it knows those.
+    pub(super) fn has_saved_each_setting_changed_in(&self, next: &Self, folder: &Folder) -> bool {
+        let saved = fs::read(folder.layout()).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        let saved: Value = saved.unwrap_or_default();
+        let [before, after] = [self, next].map(|it| serde_json::to_value(&it.settings).unwrap_or_default());
+        let is_known = |(key, value)| before.get(key) == Some(value) || saved["settings"].get(key).is_some();
+        after.as_object().is_some_and(|settings| settings.iter().all(is_known))
     }
 
     /// Where the records are.

@@ -16,7 +16,7 @@ use trimtab_job::Job;
 use super::folder::Folder;
 use super::home::{Home, secret};
 use super::layout::{Layout, Lifetime};
-use crate::failure::{BadInput, Outcome};
+use crate::failure::{BadInput, Failure, Outcome};
 
 /// Each leads from the format of its index to the next.
 const MIGRATIONS: [fn(&Folder, &Layout); POOL_FORMAT as usize] = [claim_disks, |_, _| ()];
@@ -28,6 +28,18 @@ pub(super) fn format(folder: &Folder) -> Outcome<u32> {
         u32::from(!home.name.is_empty() && !home.pools.is_empty())
     };
     Ok(format_of(&folder.join("control")).bad_input()?.unwrap_or_else(unnumbered))
+}
+
+/// Fails if a start would migrate the folder, after which its own release refuses it.
+pub fn check_needs_no_migration(folder: &Folder) -> Outcome {
+    if format(folder)? == POOL_FORMAT {
+        return Ok(());
+    }
+    Err(Failure::bad_input(format!(
+        "{} is a stopped pool of an earlier release, and a dry run must not upgrade it; use that release, or upgrade the \
+         pool for good with `trimtab cluster up`",
+        folder.path().display()
+    )))
 }
 
 /// Settles a stopped cluster in its `home`, and brings it to today's format.

@@ -7,6 +7,7 @@
 
 mod backend;
 mod ballast;
+pub mod binding;
 mod certificates;
 mod control;
 mod flags;
@@ -26,6 +27,7 @@ pub use control::{ClusterLock, Running};
 pub use flags::Flags;
 pub use folder::{Folder, create_private, write_private};
 pub use layout::{Layout, Lifetime, find_program};
+pub use legacy::check_needs_no_migration;
 pub use processes::Role;
 pub use readiness::{Access, HostList, KnownHost, Missing};
 pub use settings::{

@@ -11,7 +11,7 @@ use anyhow::Context;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::backend::{Ending, Launcher};
+use super::backend::{Ending, Launcher, Turn};
 use super::ballast;
 use super::control::ClusterLock;
 use super::folder::Folder;
@@ -33,8 +33,8 @@ const TICKS_BETWEEN_TOP_UPS: u64 = 50;
 const TICKS_AFTER_A_REFUSED_TOP_UP: u64 = 180_000;
 const RESTART_DELAY_MIN: Duration = Duration::from_millis(200);
 const RESTART_DELAY_MAX: Duration = Duration::from_secs(10);
-/// A host that may run anywhere waits this long at most for those that are bound to a machine, whose room it could take.
-const BOUND_HOSTS_LEAD: Duration = Duration::from_secs(30);
+/// A host waits this long at most for those of an earlier [`Turn`].
+const TURN_AWAITED_MAX: Duration = Duration::from_secs(30);
 
 /// Runs the cluster that the folder's layout describes, until its lifetime ends or it is told to stop. Its jobs
 /// may take `memory_bytes` of this machine.
@@ -208,15 +208,9 @@ impl Supervisor {
                 part.after(&ending, restart);
             }
         }
-        let is_due =
-            |part: &Part| matches!(part.state, State::Due(_)) && self.launcher.is_unbound(&part.process);
-        let is_awaited =
-            |part: &Part| part.state != State::Ended && self.launcher.awaits_its_machine(&part.process);
-        let may_start_unbound = self.ticks.is_multiple_of(TICKS_BETWEEN_REMOTE_LOOKS)
-            && self.parts.iter().any(is_due)
-            && !self.parts.iter().any(is_awaited);
+        let turn = self.current_turn();
         for part in 0..self.parts.len() {
-            self.start_or_adopt(part, restart, may_start_unbound);
+            self.start_or_adopt(part, restart, turn);
         }
         self.point_to_a_live_server();
         let is_awaited =
@@ -238,7 +232,24 @@ impl Supervisor {
         self.ticks += 1;
     }
 
-    fn start_or_adopt(&mut self, part: usize, restart: bool, may_start_unbound: bool) {
+    /// The earliest turn of which a host does not run yet. Between two looks, only the first may go.
+    fn current_turn(&self) -> Turn {
+        let waits = |part: &Part| {
+            matches!(part.state, State::Due(_)) && self.launcher.turn(&part.process) > Some(Turn::First)
+        };
+        if !self.ticks.is_multiple_of(TICKS_BETWEEN_REMOTE_LOOKS) || !self.parts.iter().any(waits) {
+            return Turn::First;
+        }
+        let is_awaited = |Part { process, state, .. }: &&Part| {
+            process.role == Role::Host
+                && *state != State::Ended
+                && !presence::is_taken(&self.folder.presences().join(&process.id))
+        };
+        let awaited = self.parts.iter().filter(is_awaited);
+        awaited.filter_map(|part| self.launcher.turn(&part.process)).min().unwrap_or(Turn::Spot)
+    }
+
+    fn start_or_adopt(&mut self, part: usize, restart: bool, turn: Turn) {
         let Part { process, state, .. } = &mut self.parts[part];
         let needs_look = match state {
             State::Launched(_) if self.layout.is_local(process.role) => process.role == Role::Etcd,
@@ -260,9 +271,7 @@ impl Supervisor {
         match *state {
             State::Adopted if !presence::is_taken(&file) => self.parts[part].after(&Ending::Killed, restart),
             State::Due(time)
-                if !may_start_unbound
-                    && time.elapsed() < BOUND_HOSTS_LEAD
-                    && self.launcher.is_unbound(process) => {}
+                if time.elapsed() < TURN_AWAITED_MAX && self.launcher.turn(process) > Some(turn) => {}
             State::Due(time) if time <= Instant::now() => match self.launcher.start(process) {
                 Ok(pid) => {
                     (*state, process.pid) = (State::Launched(Instant::now()), pid.or(process.pid));

@@ -116,5 +116,10 @@ pub(super) async fn forget(
     caller.must_be_admin()?;
     server.leader_for(&caller, &headers)?.forget(&host.parse().map_err(ApiError::not_found)?).await?;
     tracing::info!(by = caller.user, host, "forgotten");
+    let released = tokio::task::spawn_blocking(move || {
+        (server.release_host)(&host)
+            .map_err(|why| format!("host {host} is forgotten, but stays bound to its machine: {why}"))
+    });
+    released.await.map_err(ApiError::internal)?.map_err(ApiError::conflict)?;
     Ok(StatusCode::NO_CONTENT)
 }

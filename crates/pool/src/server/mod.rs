@@ -89,7 +89,12 @@ pub struct ApiConfig {
     pub archive_id: Option<String>,
     /// Where the jobs' logs are kept.
     pub store: Arc<dyn MetaStore>,
+    /// Called for each host that is forgotten, before that is confirmed.
+    pub release_host: ReleaseHost,
 }
+
+/// Lets the launcher start a host on another machine, or says why it cannot. It may block.
+type ReleaseHost = Arc<dyn Fn(&str) -> Result<(), String> + Send + Sync>;
 
 /// Why a server could not start.
 #[derive(Debug, thiserror::Error)]
@@ -122,6 +127,7 @@ pub(crate) struct Server {
     held_steps: Arc<held_steps::HeldSteps>,
     fork_names: Arc<fork::Names>,
     logs: Arc<JobLogs>,
+    release_host: ReleaseHost,
 }
 
 impl Server {
@@ -191,6 +197,7 @@ async fn run(config: ApiConfig, role: watch::Receiver<Role>) -> Result<(), Serve
         held_steps: Arc::default(),
         fork_names: Arc::default(),
         logs: Arc::new(JobLogs::new(config.store)),
+        release_host: config.release_host,
     };
     let (logs, role) = (server.logs.clone(), server.role.clone());
     let _logging = AbortOnDropHandle::new(tokio::spawn(async move { logs.keep_current(role).await }));

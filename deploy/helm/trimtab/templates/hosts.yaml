@@ -1,8 +1,17 @@
-{{- include "trimtab.hosts" (list . "host" .Values.hosts) }}
-{{- if .Values.spotHosts.replicas }}
+{{- /* `helm upgrade --reuse-values` puts the installed chart's values.yaml in place of ours, so later keys need defaults here too. */}}
+{{- $spot := dict "replicas" 0 "cpus" 8 "memory" "32Gi" "diskGib" 64 "noticeSeconds" 15 "nodeSelector" dict "tolerations" list }}
+{{- range $key, $value := .Values.spotHosts }}
+{{- $_ := set $spot $key $value }}
+{{- end }}
+{{- $stable := dict "sandbox" false "noticeSeconds" 25 }}
+{{- range $key, $value := .Values.hosts }}
+{{- $_ := set $stable $key $value }}
+{{- end }}
+{{- include "trimtab.hosts" (list . "host" $stable) }}
+{{- if $spot.replicas }}
 ---
-{{- $shared := pick .Values.hosts "sandbox" "antiAffinity" "extraArgs" }}
-{{- include "trimtab.hosts" (list . "spot" (merge $shared .Values.spotHosts)) }}
+{{- $shared := pick $stable "sandbox" "antiAffinity" "extraArgs" }}
+{{- include "trimtab.hosts" (list . "spot" (merge $shared $spot)) }}
         # Stable hosts have a copy of all that is saved here.
         - { name: state, emptyDir: {} }
 {{- end }}

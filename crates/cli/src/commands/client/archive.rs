@@ -85,7 +85,10 @@ pub async fn prepare_archive(place: &str, new_cluster: Option<&Path>, output: Ou
 async fn prune(place: Option<String>, pool: Pool, dry_run: bool, output: Output) -> Outcome {
     let pruned = match place {
         Some(place) => open(&place)?.prune(dry_run).await.map_err(failure)?,
-        None => pool.connect().await?.client.prune(PruneQuery { dry_run }).await?,
+        None => {
+            let session = Pool { is_for_a_dry_run: dry_run, ..pool }.connect().await?;
+            session.client.prune(PruneQuery { dry_run }).await?
+        }
     };
     let verb = if dry_run { "would remove" } else { "removed" };
     let describe = |PrunedJob { id, steps, indices, files, bytes, problem }: &PrunedJob| match problem {
@@ -101,7 +104,7 @@ async fn prune(place: Option<String>, pool: Pool, dry_run: bool, output: Output)
     };
     let spared = (pruned.spared_bytes > 0).then(|| {
         format!(
-            "{} stay while a restore reads their job, or for a day in case a copy is under way",
+            "{} stay while a restore reads their job, for a day in case a copy is under way, or as a later step that has no index",
             HumanBytes(pruned.spared_bytes)
         )
     });

@@ -175,7 +175,7 @@ pub async fn until_done(
             if output.json {
                 output.result(&record, "")?;
             }
-            progress.step(record);
+            progress.step(record, page.job.seconds_left);
         }
         progress.state(&page.job);
         progress.within_step(page.job.computing);
@@ -262,7 +262,8 @@ impl Progress {
         }
     }
 
-    fn step(&mut self, record: StepRecord) {
+    /// Only the pool knows the `seconds_left`, since later steps may have other sizes.
+    fn step(&mut self, record: StepRecord, seconds_left: Option<f64>) {
         if record.step <= self.step_at_start {
             return;
         }
@@ -272,15 +273,11 @@ impl Progress {
             self.finished_at.pop_front();
         }
         let step_seconds = (record.finished_at() - self.finished_at[0]) / (self.finished_at.len() - 1) as f64;
-        let seconds_left =
-            Duration::try_from_secs_f64(step_seconds * self.steps.saturating_sub(record.step) as f64);
-        let (speed, left) = match seconds_left {
-            Ok(left) if step_seconds > 0.0 => (
-                format!("  {} tokens/s", HumanCount((record.tokens as f64 / step_seconds) as u64)),
-                format!("  {:#} left", HumanDuration(left)),
-            ),
-            _ => Default::default(),
-        };
+        let speed = (step_seconds > 0.0)
+            .then(|| format!("  {} tokens/s", HumanCount((record.tokens as f64 / step_seconds) as u64)));
+        let left = seconds_left.and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+        let left = left.map(|left| format!("  {:#} left", HumanDuration(left)));
+        let [speed, left] = [speed, left].map(Option::unwrap_or_default);
         let (loss, busiest, dropped) = (record.loss, record.busiest_host(), percent(record.dropped_share()));
         let message = format!("loss {loss:.3}{speed}  busiest host {busiest:.2}x  drops {dropped}{left}");
         let is_due =

@@ -41,7 +41,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args, output: Output) -> Outcome {
-    let pool = Pool { dir: args.parent.dir()? };
+    let pool = Pool { dir: args.parent.dir()?, is_for_a_dry_run: false };
     let mut session = session::connect(pool.dir.as_deref()).await?;
     let parent = args.parent.find_step(&session.client, args.step).await;
     if let Err(Failure::BadInput(error) | Failure::Other(error)) = &parent

@@ -63,14 +63,16 @@ pub struct DrainArgs {
 pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
     let session = args.pool.connect().await?;
     if args.forget {
+        // A server releases the hosts that it forgets, unless it is of an earlier release. They may then be bound anew at once.
+        let bindings = Vec::from_iter(args.hosts.iter().map(|id| session.binding(id)));
         // The pool may be unable to confirm one of these until it has had the others, which give it back its majority.
         let outcomes =
             futures::future::join_all(args.hosts.iter().map(|id| session.client.forget_host(id))).await;
         let mut first_error = None;
-        for (id, outcome) in args.hosts.iter().zip(outcomes) {
+        for ((id, outcome), had) in args.hosts.iter().zip(outcomes).zip(bindings) {
             match outcome {
                 // It never joined, or the leader has no record of it. The folder may bind it to a machine even so.
-                Err(ClientError::Refused { status: 404, .. }) if session.unpin(id)? => {
+                Err(ClientError::Refused { status: 404, .. }) if session.release(id, had.clone())? => {
                     let text = format_args!(
                         "{id} may start on any machine; the pool does not list it, so nothing was forgotten"
                     );
@@ -81,7 +83,7 @@ pub async fn drain(args: DrainArgs, output: Output) -> Outcome {
                     first_error.get_or_insert(error);
                     continue;
                 }
-                Ok(()) => _ = session.unpin(id)?,
+                Ok(()) => _ = session.release(id, had)?,
             }
             output.result(&json!({ "id": id, "forgotten": true }), format_args!("{id} is forgotten"))?;
         }

@@ -117,11 +117,13 @@ pub struct Pool {
     /// The folder of a local cluster, running or not [default: TRIMTAB_URL and TRIMTAB_TOKEN, or else runs/JOB]
     #[arg(long, global = true)]
     dir: Option<PathBuf>,
+    #[arg(skip)]
+    is_for_a_dry_run: bool,
 }
 
 impl Pool {
     pub async fn connect(&self) -> Outcome<Session> {
-        session::connect(self.dir.as_deref()).await
+        session::connect_for(self.dir.as_deref(), self.is_for_a_dry_run).await
     }
 
     /// A command for the user to try next, on the same pool.

@@ -311,6 +311,7 @@ pub struct Args {
 }
 
 pub async fn run(mut args: Args, output: Output) -> Outcome {
+    args.pool.is_for_a_dry_run = args.dry_run.is_asked;
     args.job.may_run_unconfined = args.unconfined.is_allowed(&args.pool);
     // The server knows the keys of a lost folder, but a class of transformers is built here.
     let folder = JobSpec::init_path_of_file(&args.job.path, args.job.text()?, &args.job.overrides());

@@ -63,6 +63,17 @@ impl fmt::Display for Ending {
     }
 }
 
+/// The order in which hosts go to a backend, since a later one could take the room that an earlier one needs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Turn {
+    /// A stable host that is bound to a machine, or that has its disk on a shared file system.
+    First,
+    /// A stable host that will be bound to the machine which it gets.
+    Unbound,
+    /// The pool starts without these.
+    Spot,
+}
+
 /// Starts and stops processes for the supervisor. It reaps every child of this process.
 pub struct Launcher {
     folder: Folder,
@@ -159,18 +170,17 @@ impl Launcher {
         failed
     }
 
-    /// Whether the backend may choose where this process runs, although other hosts are bound to their machines.
-    pub fn is_unbound(&self, process: &Process) -> bool {
-        self.layout.settings.host_disks.is_some()
-            && !self.layout.is_local(process.role)
-            && pin(&self.folder, &self.layout, &process.id).is_none()
-    }
-
-    /// Whether this is a host that is bound to a machine, and does not run there yet.
-    pub fn awaits_its_machine(&self, process: &Process) -> bool {
-        !self.layout.is_local(process.role)
-            && pin(&self.folder, &self.layout, &process.id).is_some()
-            && !step::runs(&self.folder, &process.id)
+    /// When the backend is to be given this process, unless it is a local one.
+    pub fn turn(&self, process: &Process) -> Option<Turn> {
+        let is_unbound = || {
+            self.layout.settings.host_disks.is_some()
+                && pin(&self.folder, &self.layout, &process.id).is_none()
+        };
+        (!self.layout.is_local(process.role)).then(|| match process.role {
+            Role::Spot => Turn::Spot,
+            _ if is_unbound() => Turn::Unbound,
+            _ => Turn::First,
+        })
     }
 
     /// Ends an `srun` that waits for a machine to which its host is no longer bound. Ray never waits for one that is down.
@@ -204,8 +214,12 @@ impl Launcher {
         }
         self.looked_at = Instant::now();
         self.unplaced.retain(|id, _| !step::runs(&self.folder, id));
-        if self.unplaced.values().any(|since| since.elapsed() > ROOM_AWAITED_MAX) {
-            self.steps.values_mut().filter(|step| step.has_idle_cores).for_each(Step::give_notice);
+        let overdue = self.unplaced.iter().filter(|(_, since)| since.elapsed() > ROOM_AWAITED_MAX);
+        for node in overdue.filter_map(|(id, _)| self.pins.get(id)) {
+            self.steps
+                .values_mut()
+                .filter(|step| step.may_have_idle_cores_on(node))
+                .for_each(Step::give_notice);
         }
     }
 
@@ -223,6 +237,7 @@ impl Launcher {
         }
         for (&pid, step) in &mut self.steps {
             let lost = step.take_lost(Instant::now(), |id| step::runs(&self.folder, id));
+            lost.iter().for_each(|id| step.note_idle_task(&self.folder, id));
             if !lost.is_empty() && step.hosts().next().is_none() {
                 signal(pid, Signal::TERM);
             }

@@ -6,7 +6,7 @@
 //! - A host that stays away from a step that has begun is given back to the supervisor. Its presence file keeps it from running twice.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::PathBuf;
 use std::process::{ChildStdin, Command, Stdio};
@@ -33,6 +33,9 @@ struct Task {
     argv: Vec<String>,
     log: PathBuf,
     restarts: bool,
+    /// Where it notes its node, since a host that leaves its room to another leaves no presence.
+    #[serde(default)]
+    node_file: Option<PathBuf>,
 }
 
 /// The command of every task of a step.
@@ -42,6 +45,7 @@ pub(super) fn argv(layout: &Layout, folder: &Folder, hosts: &[Process]) -> Vec<S
         argv: host.argv.clone(),
         log: folder.log(&host.id).display().to_string().into(),
         restarts,
+        node_file: Some(node_file(folder, &host.id)),
     };
     let tasks =
         hosts.iter().map(|host| serde_json::to_string(&task(host)).expect("plain data always encodes"));
@@ -53,7 +57,10 @@ pub async fn run_task(tasks: &[String], memory_bytes: u64) -> Outcome {
     let task = std::env::var("SLURM_PROCID").ok().and_then(|rank| tasks.get(rank.parse::<usize>().ok()?));
     let task =
         task.ok_or_else(|| Failure::bad_input("SLURM_PROCID names no task; `trimtab cluster up` runs this"))?;
-    let Task { argv, log, restarts } = serde_json::from_str(task).bad_input()?;
+    let Task { argv, log, restarts, node_file } = serde_json::from_str(task).bad_input()?;
+    if let Some((file, node)) = node_file.zip(std::env::var("SLURMD_NODENAME").ok()) {
+        let _ = fs::write(file, node);
+    }
     let (program, arguments) =
         argv.split_first().ok_or_else(|| Failure::bad_input("the task has no command"))?;
     let neighbours = std::env::var("SLURM_GTIDS").map_or(1, |ranks| ranks.split(',').count());
@@ -102,8 +109,8 @@ pub(super) struct Step {
     seen_at: BTreeMap<String, Instant>,
     looked_at: Instant,
     pub has_begun: bool,
-    /// Whether it keeps the cores of a host that it has given back.
-    pub has_idle_cores: bool,
+    /// The nodes on which it keeps the cores of a host that it has given back. `None` may be any.
+    idle_nodes: Vec<Option<String>>,
     input: Option<ChildStdin>,
 }
 
@@ -114,13 +121,22 @@ impl Step {
             seen_at: hosts.iter().map(|host| (host.id.clone(), now)).collect(),
             looked_at: now,
             has_begun: false,
-            has_idle_cores: false,
+            idle_nodes: Vec::new(),
             input,
         }
     }
 
     pub fn hosts(&self) -> impl Iterator<Item = &String> {
         self.seen_at.keys()
+    }
+
+    /// Notes that the task of `host`, which it has given back, keeps its cores.
+    pub fn note_idle_task(&mut self, folder: &Folder, host: &str) {
+        self.idle_nodes.push(fs::read_to_string(node_file(folder, host)).ok().filter(|it| !it.is_empty()));
+    }
+
+    pub fn may_have_idle_cores_on(&self, node: &str) -> bool {
+        self.idle_nodes.iter().any(|it| it.as_deref().is_none_or(|it| it == node))
     }
 
     pub fn give_notice(&mut self) {
@@ -147,9 +163,12 @@ impl Step {
         let (lost, kept) =
             std::mem::take(&mut self.seen_at).into_iter().partition(|(_, at)| now > *at + AWAY_MAX);
         self.seen_at = kept;
-        self.has_idle_cores |= !BTreeMap::is_empty(&lost);
         BTreeMap::into_keys(lost).collect()
     }
+}
+
+fn node_file(folder: &Folder, host: &str) -> PathBuf {
+    folder.control(&format!("{host}.node"))
 }
 
 pub(super) fn runs(folder: &Folder, id: &str) -> bool {
@@ -174,5 +193,18 @@ mod tests {
             [lost(600, ""), lost(700, "a"), lost(720, "a"), lost(740, "a"), lost(750, "a")],
             ["", "", "", "b", ""]
         );
+    }
+
+    #[test]
+    fn a_step_has_idle_cores_only_where_the_task_of_a_lost_host_is() {
+        let (root, mut step) = (tempfile::tempdir().unwrap(), Step::of(&[], None));
+        let folder = Folder::at(root.path()).unwrap();
+        folder.create().unwrap();
+        fs::write(node_file(&folder, "p0"), "first").unwrap();
+        let mut idle_after = |host| {
+            step.note_idle_task(&folder, host);
+            ["first", "second"].map(|node| step.may_have_idle_cores_on(node))
+        };
+        assert_eq!([idle_after("p0"), idle_after("p1")], [[true, false], [true, true]]);
     }
 }
