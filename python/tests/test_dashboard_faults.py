@@ -64,9 +64,14 @@ def test_a_notice_and_a_loss_each_have_a_row_with_their_cost_and_stay_among_the_
     changes = json.loads(pool.get("/v1/jobs/long/timeline", pool.token)[1])["recoveries"]
     (change,) = [it for it in changes if it["left"] == ["h2"]]
     (recovery,) = [it for it in status()["recoveries"] if "h2" in it["cause"]]
-    again = max(0, recovery["interrupted_step"] - change["step"])
+    again = max(0, recovery["interrupted_step"] - change["first_step"])
+    assert (change["step"], change["gap_seconds"]) == (recovery["step"], recovery["seconds"])
     assert change["recomputed_steps"] == again and 0 <= change["lost_seconds"] <= change["gap_seconds"]
     expect(row).to_contain_text(f"{again} step" if again else "–")
+    zoomed = pool.get(
+        f"/v1/jobs/long/timeline?from_step={change['step']}&to_step={change['step']}", pool.token
+    )
+    assert change in json.loads(zoomed[1])["recoveries"]
     expect(page.get_by_text(re.compile(r"\d+ changes cost .* in all"))).to_be_visible()
 
     page.get_by_role("link", name="Queue").click()
@@ -76,6 +81,43 @@ def test_a_notice_and_a_loss_each_have_a_row_with_their_cost_and_stay_among_the_
     page.get_by_role("link", name="Hosts").click()
     expect(page.get_by_text("spot host p0 left after a notice")).to_be_visible()
     expect(page.get_by_text("stable host h2 left without warning")).to_be_visible()
+
+
+class CauseIsMissing(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=CauseIsMissing, reason="a recovery names only its first fault")
+def test_two_faults_between_two_saves_are_both_on_record(pool):
+    pool.ask("cluster", "up", "--hosts=4", "--no-restart")
+    keys = ["save.every=300", "min_hosts=2", "model.experts=4"]
+    pool.submit("long", "--no-wait", "--hosts=4", *(f"--set={key}" for key in keys))
+
+    def status():
+        return pool.ask("status", "long")[0]
+
+    def computes_on(count):
+        now = status()
+        return len(now["hosts"]) == count and now.get("computing")
+
+    for count in 4, 3:
+        eventually(lambda count=count: computes_on(count))
+        kill(pool, f"h{count - 1}")
+    eventually(lambda: computes_on(2))
+    eventually(lambda: status().get("recoveries"))
+    recoveries = status()["recoveries"]
+    if not all(host in recoveries[0]["cause"] for host in ("h2", "h3")):
+        raise CauseIsMissing(recoveries)
+
+
+def test_a_pause_is_no_cost_of_changes(pool, page):  # noqa: F811
+    pool.submit("short", "--set=steps=3", "--set=model.experts=4")
+    row = {"step": 2, "first_step": 2, "saved_at": 0, "gap_seconds": 9, "hosts": 3, "left": [], "joined": []}
+    rows = [row | {"cause": "host h2 was lost", "lost_seconds": 2}, row | {"cause": None, "lost_seconds": 7}]
+    page.route("**/timeline?*", lambda route: route.fulfill(json=route.fetch().json() | {"recoveries": rows}))
+    page.goto(f"{pool.url}/#/jobs/short&token={pool.token}")
+    total = re.compile(r"1 change cost 2(\.0+)? s in all\. 1 stop with no fault on record took 7(\.0+)? s\.")
+    expect(page.get_by_text(total)).to_be_visible()
 
 
 def test_a_page_over_https_follows_a_failover_between_two_servers(tmp_path, page):  # noqa: F811

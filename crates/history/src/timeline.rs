@@ -5,6 +5,8 @@
 //!
 //! A [`Span`] is saved with each sealed file. If you change its fields, raise `SUMMARY_FORMAT` in `sealed.rs`.
 
+mod changes;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
@@ -12,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use trimtab_job::StepRecord;
 use trimtab_model::METRICS_MAX;
 use utoipa::ToSchema;
+
+use self::changes::{Changes, keep_last};
 
 /// In a bucket, the losses of `eval.sets` lie among those of the sources, under names that no source can have. Summaries
 /// that were saved without them therefore stay readable.
@@ -92,11 +96,13 @@ pub struct Point {
 pub struct Interruption {
     /// The first step saved afterwards.
     pub step: u64,
-    /// When, in Unix seconds.
+    /// The first step finished afterwards, which is earlier if not every step is saved.
+    pub first_step: u64,
+    /// When `step` was saved, in Unix seconds.
     pub saved_at: f64,
     /// Since the save before.
     pub gap_seconds: f64,
-    /// How many hosts computed that step.
+    /// How many hosts computed `first_step`.
     pub hosts: usize,
     /// Hosts of the step before that are not among them.
     pub left: Vec<String>,
@@ -132,7 +138,7 @@ impl Timeline {
 
     /// A fork's first step comes long after its parent's, and perhaps on other hosts, with nothing gone wrong.
     pub fn note_fork_at(&mut self, step: u64) {
-        self.recoveries.retain(|it| it.step != step + 1);
+        self.recoveries.retain(|it| it.first_step != step + 1);
     }
 }
 
@@ -142,7 +148,7 @@ pub struct Summary {
     /// A point has the spans that begin within one multiple of this.
     steps_per_point: u64,
     buckets: Vec<Bucket>,
-    recoveries: VecDeque<Gap>,
+    changes: Changes,
     previous: Option<Edge>,
 }
 
@@ -216,7 +222,8 @@ impl Span {
         let Some(Self { first, last, mut bucket, mut recoveries }) = earlier else { return later };
         later.follow(&last);
         bucket.absorb(later.bucket);
-        keep_newest(&mut recoveries, later.recoveries);
+        recoveries.extend(later.recoveries);
+        keep_last(&mut recoveries, RECOVERIES_MAX);
         Self { first, last: later.last, bucket, recoveries }
     }
 
@@ -228,11 +235,6 @@ impl Span {
     }
 }
 
-fn keep_newest(recoveries: &mut VecDeque<Gap>, later: VecDeque<Gap>) {
-    recoveries.extend(later);
-    recoveries.drain(..recoveries.len().saturating_sub(RECOVERIES_MAX));
-}
-
 impl Summary {
     /// A summary that has no step yet.
     pub fn starting_at(from_step: u64) -> Self {
@@ -240,7 +242,7 @@ impl Summary {
             from_step,
             steps_per_point: 1,
             buckets: Vec::new(),
-            recoveries: VecDeque::new(),
+            changes: Changes::default(),
             previous: None,
         }
     }
@@ -259,12 +261,12 @@ impl Summary {
     pub fn push(&mut self, mut span: Span) {
         assert_eq!(span.first.step, self.next_step(), "steps are summarised in order");
         self.previous.iter().for_each(|previous| span.follow(previous));
+        self.changes.push(self.previous.as_ref(), &span);
         while (span.first.step - self.from_step) / self.steps_per_point >= POINTS_MAX as u64 {
             self.steps_per_point *= 2;
             std::mem::take(&mut self.buckets).into_iter().for_each(|bucket| self.add(bucket));
         }
         self.add(span.bucket);
-        keep_newest(&mut self.recoveries, span.recoveries);
         self.previous = Some(span.last);
     }
 
@@ -282,7 +284,7 @@ impl Summary {
         let experts = layers.first().map_or(0, |layer| layer.demand_sums.len());
         let experts_per_row = experts.div_ceil(HEAT_ROWS_MAX).max(1);
         let heat = || self.buckets.iter().filter_map(|bucket| bucket.layers.get(layer));
-        let mut timeline = Timeline {
+        Timeline {
             from_step: self.from_step,
             to_step: self.next_step() - 1,
             steps_per_point: self.steps_per_point,
@@ -294,26 +296,21 @@ impl Summary {
                 .map(|layer| extremes(&layer.demand_percent(), experts_per_row, 100))
                 .collect(),
             bias_e4: heat().map(|layer| extremes(&layer.bias_e4, experts_per_row, 0)).collect(),
-            recoveries: Vec::new(),
-        };
-        for Gap { step, saved_at, gap_seconds, hosts, left, joined, cause } in self.recoveries.iter().cloned()
-        {
-            let lost_seconds = (gap_seconds - timeline.step_seconds(step)).max(0.0);
-            let recomputed_steps = None;
-            let found = Interruption {
-                step,
-                saved_at,
-                gap_seconds,
-                hosts,
-                left,
-                joined,
-                cause,
-                lost_seconds,
-                recomputed_steps,
-            };
-            timeline.recoveries.push(found);
+            recoveries: self.interruptions(self.from_step, u64::MAX),
         }
-        timeline
+    }
+
+    /// Notes that the leader has seen a recovery end with `step`. That counts only while its save is among the last few.
+    pub fn note_recovery(&mut self, step: u64) {
+        self.changes.note_recovery(step);
+    }
+
+    /// The newest hundred whose saves have any of these steps, oldest first.
+    pub fn interruptions(&self, from_step: u64, to_step: u64) -> Vec<Interruption> {
+        let within = self.changes.found.iter().filter(|it| it.step >= from_step && it.first_step <= to_step);
+        let mut newest = Vec::from_iter(within.rev().take(RECOVERIES_MAX).cloned());
+        newest.reverse();
+        newest
     }
 }
 
@@ -436,22 +433,28 @@ fn extremes(values: &[i32], per_row: usize, neutral: i32) -> Vec<i32> {
         .collect()
 }
 
+impl Gap {
+    fn between(before: &Edge, after: &Edge) -> Self {
+        let (old, new) = (&before.hosts, &after.hosts);
+        let only_in = |these: &[String], those: &[String]| {
+            these.iter().filter(|host| those.binary_search(host).is_err()).cloned().collect()
+        };
+        Self {
+            step: after.step,
+            saved_at: after.saved_at,
+            gap_seconds: after.finished_at - before.finished_at,
+            hosts: new.len(),
+            left: only_in(old, new),
+            joined: only_in(new, old),
+            cause: None,
+        }
+    }
+}
+
 fn recovery_between(before: &Edge, after: &Edge) -> Option<Gap> {
-    let (old, new) = (&before.hosts, &after.hosts);
-    let gap_seconds = after.finished_at - before.finished_at;
-    let work_seconds = before.work_seconds.max(after.work_seconds);
-    let only_in = |these: &[String], those: &[String]| {
-        these.iter().filter(|host| those.binary_search(host).is_err()).cloned().collect()
-    };
-    (old != new || gap_seconds > 2.0 * work_seconds + RECOVERY_SLACK_SECONDS).then(|| Gap {
-        step: after.step,
-        saved_at: after.saved_at,
-        gap_seconds,
-        hosts: new.len(),
-        left: only_in(old, new),
-        joined: only_in(new, old),
-        cause: None,
-    })
+    let usual_seconds_max = 2.0 * before.work_seconds.max(after.work_seconds) + RECOVERY_SLACK_SECONDS;
+    let is_late = after.finished_at - before.finished_at > usual_seconds_max;
+    (before.hosts != after.hosts || is_late).then(|| Gap::between(before, after))
 }
 
 #[cfg(test)]

@@ -155,12 +155,20 @@ function usualCause({ left, joined }) {
   return onlyGrew ? "The job got more hosts." : "No fault is on record. The log lists pauses and resizes.";
 }
 
+// A stop on the same hosts that has no fault on record may be a pause or a wait in the queue, so it is counted apart.
 function totalCost(recoveries) {
   if (recoveries.length === 0) return null;
-  const sum = (field) => recoveries.reduce((total, recovery) => total + (recovery[field] ?? 0), 0);
-  const again = sum("recomputed_steps") ? `, with ${format.plural(sum("recomputed_steps"), "step")} computed again` : "";
-  const cost = `${format.duration(sum("lost_seconds"))} in all${again}`;
-  return element("p.muted", `${format.plural(recoveries.length, "change")} cost ${cost}.`);
+  const isChange = ({ cause, left, joined }) => cause != null || left.length + joined.length > 0;
+  const [changes, others] = [recoveries.filter(isChange), recoveries.filter((it) => !isChange(it))];
+  const sum = (rows, field) => rows.reduce((total, row) => total + (row[field] ?? 0), 0);
+  const lost = (rows) => format.duration(sum(rows, "lost_seconds"));
+  const steps = sum(changes, "recomputed_steps");
+  const again = steps ? `, with ${format.plural(steps, "step")} computed again` : "";
+  const sentences = [
+    changes.length > 0 && `${format.plural(changes.length, "change")} cost ${lost(changes)} in all${again}.`,
+    others.length > 0 && `${format.plural(others.length, "stop")} with no fault on record took ${lost(others)}.`,
+  ];
+  return element("p.muted", sentences.filter(Boolean).join(" "));
 }
 
 export function jobPage(main, wake, id) {

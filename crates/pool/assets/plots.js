@@ -247,8 +247,8 @@ function drawOverlays(plot, timeline, overlay, isHeat) {
   plot.ctx.rect(left, top, width, height);
   plot.ctx.clip();
   overlay(plot, timeline);
-  for (const { step } of timeline.recoveries) {
-    const x = plot.valToPos(step - 0.5, "x", true);
+  for (const { first_step } of timeline.recoveries) {
+    const x = plot.valToPos(first_step - 0.5, "x", true);
     dashedLine(plot.ctx, colour("warn"), [x, top], [x, top + height]);
   }
   // On a heat map the red band would read as demand.

@@ -90,3 +90,4 @@
 | [CN20, CN21](cn20-cn21-a-parents-losses.md) | A parent's held-out losses counted as its fork's. |
 | [RS5](rs5-another-type-of-rope.md) | A fork could not change the type of RoPE's scaling. |
 | [CN19](cn19-the-progress-lines-own-guess.md) | The progress line had its own guess of the time left, which ignored a ramp. |
+| [DH1 to DH7](dh1-dh7-the-costs-of-changes.md) | The dashboard's costs of changes were wrong (open in part). |

@@ -10,10 +10,9 @@ const SAME_TIME_SECONDS: f64 = 1e-4;
 const DEPARTURE_SLACK_SECONDS: f64 = 600.0;
 const NAMED_HOSTS_MAX: usize = 4;
 
-/// Adds the recoveries that the leader saw. It knows their causes, and also those too short to show in the records.
+/// Adds the recoveries that the leader saw. It knows their causes, and also those that a summary of sealed steps cannot show.
 ///
-/// The leader names the last step of the save that ended a recovery, and the records name the first that was computed after
-/// it. The steps of one save have the same `saved_at`.
+/// The leader names the last step of the save that ended a recovery. The steps of one save have the same `saved_at`.
 pub(super) fn add_recoveries(timeline: &mut Timeline, seen: &[Recovery], save_every: u64) {
     for seen in seen {
         let (step, cause) = (seen.step, Some(seen.cause.clone()));
@@ -22,11 +21,13 @@ pub(super) fn add_recoveries(timeline: &mut Timeline, seen: &[Recovery], save_ev
             found.step == step || found.step < step && (found.saved_at - seen.at).abs() < SAME_TIME_SECONDS
         };
         if let Some(found) = timeline.recoveries.iter_mut().find(is_of_its_save) {
-            (found.cause, found.recomputed_steps) = (cause, recomputed_from(found.step));
+            (found.step, found.gap_seconds) = (step, seen.seconds);
+            (found.cause, found.recomputed_steps) = (cause, recomputed_from(found.first_step));
         } else if (timeline.from_step..=timeline.to_step).contains(&step) {
             let steps = (step - 1) % save_every + 1;
             let unmarked = Interruption {
                 step,
+                first_step: step + 1 - steps,
                 saved_at: seen.at,
                 gap_seconds: seen.seconds,
                 hosts: seen.hosts,

@@ -54,9 +54,16 @@ pub(super) async fn timeline(
     }
     let summary = server.summaries.of(&view, from_step, to_step);
     let mut summary = summary.lock_owned().await;
+    let summaries = server.summaries.clone();
     let summarize = async move {
         extend(&mut summary, &leader, &view, to_step).await?;
         let mut timeline = summary.timeline(query.layer.unwrap_or(0));
+        drop(summary);
+        if (from_step, to_step) != (1, OPEN_ENDED)
+            && let Some(found) = summaries.interruptions(&leader, &view, from_step..=timeline.to_step).await
+        {
+            timeline.recoveries = found;
+        }
         view.submission.job.spec.fork.iter().for_each(|fork| timeline.note_fork_at(fork.step));
         causes::add_recoveries(&mut timeline, &view.recoveries, view.submission.job.spec.save.every);
         causes::add_departures(&mut timeline, &leader.departures());

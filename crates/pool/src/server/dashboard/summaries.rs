@@ -5,13 +5,14 @@
 //! hosts only on request, and a long run of it from the summaries that are saved with it.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_coordinator::{JobView, Leader};
-use trimtab_history::timeline::Summary;
+use trimtab_history::timeline::{Interruption, Summary};
 
 use crate::api::JobState;
 use crate::server::Server;
@@ -78,6 +79,25 @@ impl Summaries {
         summary
     }
 
+    /// The interruptions of some steps as the whole job's summary has them, which also knows the steps around those. `None`
+    /// if that summary has not come so far, or would push theirs out of the cache.
+    pub(super) async fn interruptions(
+        &self,
+        leader: &Leader,
+        view: &JobView,
+        steps: RangeInclusive<u64>,
+    ) -> Option<Vec<Interruption>> {
+        let model = &view.submission.job.spec.model;
+        if 2 * model.moe_layers() * model.experts > CACHED_EXPERTS_MAX {
+            return None;
+        }
+        let mut whole = self.of(view, 1, OPEN_ENDED).lock_owned().await;
+        // Records that were lost before these steps must not keep them from being shown.
+        let _ = extend(&mut whole, leader, view, OPEN_ENDED).await;
+        (whole.next_step() > view.saved_step.min(*steps.end()))
+            .then(|| whole.interruptions(*steps.start(), *steps.end()))
+    }
+
     fn has_whole(&self, view: &JobView) -> bool {
         let key = Key::new(view, 1, OPEN_ENDED);
         self.0.lock().iter().any(|cached| cached.key == key)
@@ -93,9 +113,13 @@ pub(super) async fn extend(
 ) -> Result<(), ApiError> {
     let (started, last) = (Instant::now(), to_step.min(view.saved_step));
     let steps_per_span_max = (last + 1).saturating_sub(summary.first_step()) / POINTS_MIN;
+    let note_recoveries =
+        |summary: &mut Summary| view.recoveries.iter().for_each(|it| summary.note_recovery(it.step));
+    note_recoveries(summary);
     while summary.next_step() <= last && started.elapsed() < READING_TIME {
         for span in leader.spans(&view.id, summary.next_step(), last, steps_per_span_max).await? {
             summary.push(span);
+            note_recoveries(summary);
         }
         tokio::task::yield_now().await;
     }
