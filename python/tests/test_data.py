@@ -676,9 +676,8 @@ def test_only_the_lists_of_special_tokens_that_transformers_heeds_count(
     assert ours == AutoTokenizer.from_pretrained(folder).added_tokens_decoder
 
 
-@pytest.mark.parametrize("kind", ["text", "chat"])
-@pytest.mark.parametrize("tokenizer_class", ["T5Tokenizer", "TokenizersBackend"])
-def test_ties_between_unigram_splits_fall_as_in_transformers(tmp_path, tokenizer_class, kind):
+def unigram_with_ties(tmp_path, tokenizer_class):
+    """A tokenizer's folder, and a text that it can split in equally good ways."""
     scores = -np.random.default_rng(0).uniform(8, 12, (26, 2)).astype(np.float32)
     letters = dict(zip("abcdefghijklmnopqrstuvwxyz", scores.tolist(), strict=True))
     pieces = [[it * count, pair[count // 2]] for it, pair in letters.items() for count in (1, 3)]
@@ -694,11 +693,29 @@ def test_ties_between_unigram_splits_fall_as_in_transformers(tmp_path, tokenizer
         "chat_template": CONTENTS,
     }
     folder = write_tokenizer_folder(tmp_path / "tokenizer", tmp_path / "tokenizer.json", config, {})
-    text = " ".join(it * count for it in letters for count in range(1, 30))
+    return folder, " ".join(it * count for it in letters for count in range(1, 30))
+
+
+@pytest.mark.parametrize("kind", ["text", "chat"])
+@pytest.mark.parametrize("tokenizer_class", ["T5Tokenizer", "TokenizersBackend"])
+def test_ties_between_unigram_splits_fall_as_in_transformers(tmp_path, tokenizer_class, kind):
+    folder, text = unigram_with_ties(tmp_path, tokenizer_class)
     record = {"text": text} if kind == "text" else {"messages": [ANSWER | {"content": text}]}
     trimtab.prepare(tmp_path / "data", {"a": write_jsonl(tmp_path / "a.jsonl", [record])}, tokenizer=folder)
     wanted = AutoTokenizer.from_pretrained(folder)(text, add_special_tokens=False).input_ids
     assert np.fromfile(tmp_path / "data/a.tokens", "u1")[:-1].tolist() == wanted
+    for way in ("from_", "tokenizer"):
+        trimtab.prepare(tmp_path / f"by_{way}", {"b": tmp_path / "a.jsonl"}, **{way: tmp_path / "data"})
+        assert np.fromfile(tmp_path / f"by_{way}/b.tokens", "u1")[:-1].tolist() == wanted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_an_export_breaks_the_ties_of_a_unigram_class_as_its_data_does(tmp_path):
+    folder, text = unigram_with_ties(tmp_path, "T5Tokenizer")
+    source = write_jsonl(tmp_path / "a.jsonl", [{"text": text}])
+    train_and_export(tmp_path, trimtab.prepare(tmp_path / "data", {"a": source}, tokenizer=folder)["path"])
+    theirs = AutoTokenizer.from_pretrained(tmp_path / "model")(text, add_special_tokens=False).input_ids
+    assert np.fromfile(tmp_path / "data/a.tokens", "u1")[:-1].tolist() == theirs
 
 
 def test_special_tokens_are_never_split(tmp_path):

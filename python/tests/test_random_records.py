@@ -38,7 +38,7 @@ METADATA = {"id": 7, "source": "A page of the web", "score": 0.5, "verified": Fa
 HAZARDS = {
     "documents": {"input_ids": [1, 2]},
     "conversations": {"text": "Q A", "context": "Unsaid", "do_train": False, "weight": 0.5, "image": "a.png"},
-    "tokens": {"text": "Q A", "keep": [0, 1] * 4, "cu_seqlens": [0, 3, 8], "prompt_length": 8},
+    "tokens": {"text": "Q A", "keep": [0] * 4 + [1] * 4, "cu_seqlens": [0, 3, 8], "prompt_length": 8},
 }
 
 

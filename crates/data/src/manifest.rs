@@ -47,6 +47,9 @@ pub(crate) struct Manifest {
     /// and earlier releases did not record them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub named_tokens: Option<BTreeMap<String, String>>,
+    /// Whether the scores of its Unigram tokenizer were read exactly, so that further sources can be. It is no part of the digest.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_exact_scores: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,7 +193,7 @@ impl Manifest {
     }
 
     pub fn digest(&self) -> blake3::Hash {
-        let mut hashed = Self { named_tokens: None, ..self.clone() };
+        let mut hashed = Self { named_tokens: None, has_exact_scores: false, ..self.clone() };
         hashed.special_tokens.turn_openers.clear();
         hashed
             .sources

@@ -50,6 +50,7 @@ impl DatasetWriter {
             sources: Vec::new(),
             special_tokens: SpecialTokens::default(),
             named_tokens: None,
+            has_exact_scores: false,
         };
         Ok(Self { out: out.to_owned(), staging, manifest })
     }
@@ -62,6 +63,11 @@ impl DatasetWriter {
     /// Records every token that the tokenizer names, for exports and for sources that are added later.
     pub fn set_named_tokens(&mut self, named_tokens: Option<BTreeMap<String, String>>) {
         self.manifest.named_tokens = named_tokens;
+    }
+
+    /// Records that the scores of its Unigram tokenizer were read exactly.
+    pub fn note_exact_scores(&mut self) {
+        self.manifest.has_exact_scores = true;
     }
 
     /// Adds a source whose tokens are `runs`, end to end. One run is in memory at a time.
@@ -125,6 +131,7 @@ impl DatasetWriter {
                 TokenFile::write_sums(folder, &array)?;
             }
         }
+        self.manifest.has_exact_scores |= old.manifest().has_exact_scores;
         self.manifest.sources.extend(old.manifest().sources.iter().cloned());
         Ok(())
     }

@@ -184,6 +184,91 @@ fn metadata_is_named_and_what_could_change_the_training_is_refused() {
 }
 
 #[test]
+fn published_metadata_passes_and_a_mask_or_an_image_within_it_does_not() {
+    let turns = |user: (&str, Value), answer: (&str, Value)| {
+        let (user, answer) =
+            (with(said("user", "Q"), user.0, user.1), with(said("assistant", "A"), answer.0, answer.1));
+        json!({"messages": [said("user", "P"), said("assistant", "B"), user, answer]})
+    };
+    let none = || ("id", Value::Null);
+    for record in [
+        turns(("header", json!({"user-agent": "Some browser on some system"})), ("redacted", json!(true))),
+        turns(("country", json!("Isle of the Wights")), ("labels", json!([{"name": "spam", "value": 0}]))),
+        with(with(with(plain(), "skip_prompt_formatting", true), "label_id", 0), "target", 0),
+    ] {
+        prepared(PLAIN, &[record]);
+    }
+    for (record, key) in [
+        (turns(("images", json!(["a.png"])), none()), "images"),
+        (turns(none(), ("metadata", json!({"loss_mask": false}))), "metadata"),
+        (turns(none(), ("good", json!(false))), "good"),
+        (with(plain(), "image_path", "a.png"), "image_path"),
+    ] {
+        assert_refused(PLAIN, &[record], key);
+    }
+}
+
+#[test]
+fn an_id_never_takes_the_place_of_an_empty_text() {
+    let rows = ["Words", ""].map(|text| json!({"text": text, "conversation": "t3", "messages": 2}));
+    assert_eq!(prepared("", &rows).text, "Words$");
+    let table = format!("instruction,output\n{}", "Q,\n".repeat(COPIES));
+    assert_eq!(of_file("a.csv", &table, PLAIN, |_| ()).unwrap().text, "<user>Q<end><assistant>[<end>$]");
+}
+
+#[test]
+fn a_mask_of_any_shape_beside_tokens_is_refused() {
+    let row = json!({"input_ids": b"QRABCD"});
+    for (key, value) in [
+        ("meta", json!({"chosen": [0, 0, 1, 1, 1, 1]})),
+        ("targets", json!([null, null, 65, 66, 67, 68])),
+        ("roles", json!(["user", "user", "bot", "bot", "bot", "bot"])),
+        ("is_assistant", json!([[0, 0, 1, 1, 1, 1]])),
+        ("sample_spans", json!([[0, 3], [3, 6]])),
+        ("skip", json!(true)),
+        ("weight", json!(0.25)),
+        ("pixel_values", json!([[0.5]])),
+    ] {
+        assert_refused("", &[with(row.clone(), key, value)], key);
+    }
+    let padded = with(row.clone(), "attention_mask", json!([1, 1, 1, 1, 0, 0]));
+    assert_refused("", &[with(padded, "seq_lens", json!([2, 2]))], "seq_lens");
+    let spelled = json!(["Q", "R", "A", "B", "C", "D"]);
+    for (key, value) in
+        [("skip", json!(false)), ("start_index", json!(2)), ("source_ids", json!([0])), ("tokens", spelled)]
+    {
+        assert_eq!(prepared("", &[with(row.clone(), key, value)]).text, "QRABCD");
+    }
+}
+
+#[test]
+fn padding_that_only_positions_mark_is_left_out() {
+    let row = json!({"input_ids": b"ABCD__", "labels": [-100, 66, -100, 68, -100, -100], "position_ids": [0, 1, 0, 1, 0, 0]});
+    assert_eq!(prepared("", &[row]).text, "ABCD");
+}
+
+#[test]
+fn a_card_holds_for_the_folder_of_a_subset() {
+    let folder = tempfile::tempdir().unwrap();
+    let read = |configs: &str, source: &str| {
+        let card = format!("---\nconfigs:\n{configs}\n---\n");
+        fs::write(folder.path().join("README.md"), card).unwrap();
+        of_file("unused", "", "", |it| it.sources[0].1 = folder.path().join(source)).unwrap().text
+    };
+    for name in ["training_data/train", "training_data/test", "en/main", "en/hard"] {
+        let path = folder.path().join(name).with_extension("jsonl");
+        fs::create_dir_all(path.parent().unwrap())
+            .and_then(|()| fs::write(path, lines(&[json!({"text": name})])))
+            .unwrap();
+    }
+    let by_folder = "- config_name: de\n  data_dir: ./training_data/\n";
+    let by_files = "- config_name: en\n  data_files: [{split: train, path: en/main.jsonl}, {split: test, path: en/hard.jsonl}]\n";
+    assert_eq!(read(by_folder, ""), "training_data/train$");
+    assert_eq!(read(&format!("{by_folder}{by_files}"), "training_data"), "training_data/train$");
+    assert_eq!(read(&format!("{by_folder}{by_files}"), "en"), "en/main$");
+}
+
+#[test]
 fn the_whole_source_shows_what_a_label_or_a_split_means() {
     let of = |key, values: [Value; 2]| values.map(|it| with(plain(), key, it));
     assert_refused(PLAIN, &of("label", [json!(0), json!(1)]), "only 0 and 1");
@@ -227,6 +312,19 @@ fn a_tools_result_has_no_loss_within_an_answer() {
         &[answered(with(said("assistant", "A"), "tool_responses", json!([7])))],
         "loss mask",
     );
+}
+
+#[test]
+fn a_result_without_words_has_no_loss_either() {
+    for results in [&["T", ""][..], &["<ok/>"]] {
+        let turns =
+            [said("user", "Q"), calling("A")].into_iter().chain(results.iter().map(|it| said("tool", it)));
+        let printed = String::from_iter(results.iter().map(|it| format!("<result>{it:?}</result>")));
+        assert_eq!(
+            prepared(GEMMA, &[json!({"messages": Vec::from_iter(turns)})]).text,
+            format!("<user>Q<end><assistant>[f{{}}<called>]{printed}[A<end>$]")
+        );
+    }
 }
 
 #[test]

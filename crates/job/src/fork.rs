@@ -234,14 +234,14 @@ impl Job {
         let old_data =
             if is_new { Arc::new(open_data("data.path", &parent.data.path)?) } else { data.clone() };
         self.check_data(&old_data)?;
+        let names_mixture = named.get("data").is_some_and(|it| it.get("mixture").is_some());
+        let has_new_sequences =
+            spec.model.seq_len != parent.model.seq_len && parent.follows(crate::Rule::WeighsSequences);
+        if (is_new || has_new_sequences) && !names_mixture {
+            spec.forget_default_shares(&parent, &old_data, point.step, made.map(|made| &made.spec))?;
+        }
         if is_new {
-            spec.change_data(
-                &old_data,
-                &data,
-                point.step,
-                named.get("data").is_some_and(|it| it.get("mixture").is_some()),
-                made.map(|made| &made.spec),
-            )?;
+            spec.change_data(&old_data, &data, names_mixture)?;
         }
         if data.has_loss_mask() && (is_new || !parent.model.document_mask) {
             let mut as_packed = spec.clone();

@@ -98,27 +98,34 @@ impl JobSpec {
         all.map(|all| self.data.skip_steps = all).map_err(|problem| JobError::key("data.skip_steps", problem))
     }
 
+    /// An earlier fork may have written the default shares out, which hold only for the data and the length of its `parent`.
+    pub(crate) fn forget_default_shares(
+        &mut self,
+        parent: &Self,
+        old_data: &Dataset,
+        step: u64,
+        made: Option<&Self>,
+    ) -> Result<(), JobError> {
+        let by_default =
+            Self { data: DataConfig { mixture: Vec::new(), ..parent.data.clone() }, ..parent.clone() };
+        let sizes = by_default.phases(old_data)?.remove(0).weights;
+        let past = self.data.mixture.iter().skip(1).take_while(|next| next.from_step <= step + 1).count();
+        if self.data.mixture[past..].iter().all(|phase| phase.weights == sizes)
+            && made.is_none_or(|made| made.data.mixture.is_empty())
+        {
+            self.data.mixture.clear();
+        }
+        Ok(())
+    }
+
     /// Refuses `data` that cannot follow `old_data`, and forgets what binding had found in that.
     pub(crate) fn change_data(
         &mut self,
         old_data: &Dataset,
         data: &Dataset,
-        step: u64,
         names_mixture: bool,
-        made: Option<&Self>,
     ) -> Result<(), JobError> {
         data.check_tokenizer_is_that_of(old_data, "data.path")?;
-        // An earlier fork may have written the default shares out.
-        let by_default =
-            Self { data: DataConfig { mixture: Vec::new(), ..self.data.clone() }, ..self.clone() };
-        let sizes = by_default.phases(old_data)?.remove(0).weights;
-        let past = self.data.mixture.iter().skip(1).take_while(|next| next.from_step <= step + 1).count();
-        if !names_mixture
-            && self.data.mixture[past..].iter().all(|phase| phase.weights == sizes)
-            && made.is_none_or(|made| made.data.mixture.is_empty())
-        {
-            self.data.mixture.clear();
-        }
         let is_unused = |name: &&str| !old_data.source_names().contains(name) && !self.data.draws_on(name);
         if let Some(name) = data.source_names().into_iter().find(is_unused).filter(|_| !names_mixture) {
             let problem = format!("is the parent's, which gives the new source {name} no share; set it too");

@@ -360,3 +360,14 @@ fn only_a_job_that_begins_to_mix_conversations_weighs_sequences() {
     let jobs = [&fork(&parent, 7, &[]), &fork(&parent, 7, &[&key("data.path", &several)]), &parent];
     assert_eq!(jobs.map(|it| it.spec.follows(Rule::WeighsSequences)), [false, true, false]);
 }
+
+#[test]
+fn default_shares_that_a_fork_wrote_out_follow_a_new_length() {
+    let folder = Folder::new();
+    let larger = fork(&Job::bind(spec(&[]), &mixed_chats(&folder)).unwrap(), 7, &["tokens_per_step=1024"]);
+    assert!(!larger.spec.data.mixture.is_empty());
+    let other = key("data.path", &folder.chat("one", |_| 9));
+    for settings in [&["model.seq_len=64"][..], &["model.seq_len=64", &other]] {
+        assert!(fork(&larger, 9, settings).spec.data.mixture.is_empty());
+    }
+}

@@ -8,6 +8,6 @@
 
 **Fix.** The whole record reaches the dialogue, which takes from it what it uses. `unread.rs` judges the rest, and names in the source's account whatever it does not refuse. See [the decision](../../decisions/data/accounting-for-records.md).
 
-**Cost.** One more rendering for each key of a message that only a template can know. Some harmless flags are refused, such as a `redacted` that only one message has.
+**Cost.** One more rendering for each key of a message that only a template can know. Some harmless flags are refused, such as a `liked` that only one answer has.
 
 **Tests.** `accounts.rs`, from `a_part_of_a_conversation_under_any_type_is_rendered_or_refused` to `a_cell_of_a_table_is_a_flag_or_an_image_as_in_json`, and `test_random_records.py`.

@@ -10,6 +10,6 @@
 
 We first gave all such text to the older encoder, which took 43.8 processor seconds for 24 MB in place of 2.8. It remains only for a score that has no spelling, and none of t5-small's 32,100 lacks one.
 
-**What remains.** A data set does not record the class, so sources that `--from` adds have the scores of the stored file as the wheel reads it.
-
 **Test.** `test_ties_between_unigram_splits_fall_as_in_transformers`, two of whose four cases failed before.
+
+**What remains (FL11).** A model that tested this fix found that an export names no class, so its tokenizer reads the scores rounded, and now breaks ties otherwise than its data. The stored file could have scores that both kinds of reader take exactly, but that changes the digest of such data sets, and we have not checked that every score has such a spelling. `test_an_export_breaks_the_ties_of_a_unigram_class_as_its_data_does` is expected to fail.

@@ -13,11 +13,11 @@
 The dialogue takes from a record what it uses, so the rest is known without a list. Of that rest, these are refused:
 
 - Beside token ids, a list that differs among the tokens with a loss, or that adds up or counts up to the row's length.
-- In a message, a key without which the template gives the same text, if it has prose, a list of objects beside an answer, or a flag that not all messages share.
+- In a message, a key without which the template gives the same text, if it has prose, a list of objects beside an answer, or a flag that not all answers share. Keys such as `source` are exempt, after [false refusals](../../bugs/data/fl1-fl10-what-the-new-method-got-wrong.md).
 - Beside a conversation, a key that changes the text when the template gets it as a variable.
 - A passage, or a part of a question, that the messages lack.
 
-Values alone were not enough for a flag beside a whole record, since `verified: false` is ordinary metadata and `do_train: false` is not. There the key's words decide, from fourteen such as `mask` and `skip`. Lists of names remain for the keys that are heeded, and for those of passages and last answers. A name that they lack is now printed as ignored.
+Values alone were not enough for a flag beside a whole record, since `verified: false` is ordinary metadata and `do_train: false` is not. There the key's words decide, such as `mask` and `skip`. Lists of names remain for the keys that are heeded, and for those of passages and last answers. A name that they lack is now printed as ignored.
 
 Two things show only in a whole source: a `label` of only 0 and 1, and a column `split` with several. Those are refused after it has been read.
 

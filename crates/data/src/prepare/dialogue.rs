@@ -8,8 +8,8 @@ use std::sync::LazyLock;
 use regex::Regex;
 
 use super::jinja::{self, Value};
+use super::keys::{as_flag, may_choose_the_loss};
 use super::layouts::PAIRS;
-use super::unread::{as_flag, may_choose_the_loss};
 use crate::special_tokens::ANSWER_ROLES;
 
 /// Beside a conversation: the functions that the assistant may call.

@@ -102,7 +102,7 @@ pub(super) fn choose<'a>(
     let candidates = Vec::from_iter(candidates(&keys, named));
     // A plain corpus may have other things by the name of `messages`.
     let fits = |(field, question): &&(&str, Option<&str>)| match (question, kind(field)) {
-        (Some(question), answer) => answer != Kind::Null && !kind(question).is_empty(),
+        (Some(question), answer) => !answer.is_empty() && !kind(question).is_empty(),
         (None, Kind::Text) => *field == TEXT_FIELD,
         (None, kind) => {
             matches!(kind, Kind::ListAsText | Kind::Objects)
@@ -110,7 +110,8 @@ pub(super) fn choose<'a>(
         }
     };
     let has_a_part = |(field, question): &&(&str, Option<&str>)| {
-        !kind(field).is_empty() || question.is_some_and(|it| !kind(it).is_empty())
+        let may_be_metadata = candidates.len() > 1 && CONVERSATION_FIELDS.contains(field);
+        !may_be_metadata && !kind(field).is_empty() || question.is_some_and(|it| !kind(it).is_empty())
     };
     let (field, question) = match Vec::from_iter(candidates.iter().filter(fits))[..] {
         [only] => *only,

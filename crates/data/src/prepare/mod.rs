@@ -11,6 +11,7 @@ mod delta;
 mod dialogue;
 mod files;
 mod jinja;
+mod keys;
 mod layouts;
 mod leftovers;
 mod listing;
@@ -233,6 +234,9 @@ fn tokenize(
     let mut writer = DatasetWriter::create(out, tokenizer.vocab, &tokenizer.json)?;
     writer.set_special_tokens(tokenizer.special_tokens.clone());
     writer.set_named_tokens(tokenizer.named_tokens.clone());
+    if tokenizer.has_exact_scores == Some(true) {
+        writer.note_exact_scores();
+    }
     recipe.extended().into_iter().try_for_each(|old| writer.add_sources_of(old))?;
     report(Progress::Tokenizing(
         sources.iter().flat_map(|(_, source)| source.files()).map(|file| file.bytes).sum(),

@@ -309,9 +309,8 @@ fn table<'a>(
                 "has {found} cells, and the header has {columns}; quote each cell that holds {delimiter:?} or a line break"
             ));
         }
-        // As in pandas, an empty cell is a null.
-        let kind = |cell: &Vec<u8>| if cell.is_empty() { Kind::Null } else { Kind::of_text(cell) };
-        let values = Vec::from_iter(names.iter().map(String::as_str).zip(cells.iter().map(kind)));
+        let values =
+            Vec::from_iter(names.iter().map(String::as_str).zip(cells.iter().map(|it| Kind::of_text(it))));
         let column = |name: &str| names.iter().position(|it| it == name);
         let split = column(SPLIT_KEY).and_then(|it| str::from_utf8(&cells[it]).ok());
         let Some((layout, field)) = parser.choose(&values, split)? else { return Ok(None) };
@@ -321,7 +320,9 @@ fn table<'a>(
         }
         let spell = |stand_in: &mut StandIn| {
             let mut record = serde_json::Map::new();
-            for (name, cell) in names.iter().zip(&cells).filter(|(_, cell)| !cell.is_empty()) {
+            for (name, cell) in
+                names.iter().zip(&cells).filter(|(name, cell)| *name == field || !cell.is_empty())
+            {
                 let value =
                     utf8(cell).map(Value::from).or_else(|it| serde_json::from_str(&stand_in.because(it)));
                 if record.insert(name.clone(), value.map_err(not_json)?).is_some() && !name.is_empty() {

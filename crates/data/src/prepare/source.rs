@@ -11,6 +11,7 @@ use std::path::Path;
 use rayon::prelude::*;
 
 use super::account::NO_LEDGER;
+use super::card::Chosen;
 use super::files::{Format, InputFile};
 use super::layouts::Named;
 use super::records::{self, Record};
@@ -59,8 +60,10 @@ impl Source {
         let files = super::delta::without_outdated(super::listing::list(place, on_skip)?, on_skip)?;
         let files = without_working_folders(place, files, on_skip);
         let files = super::leftovers::without_leftovers(place, files, on_skip)?;
-        let (mut files, has_its_split) = super::card::choose(files, Splits { place, asked: split, on_skip })?;
-        let splits = Splits { place, asked: if has_its_split { Some(ALL) } else { split }, on_skip };
+        let Chosen { mut files, names_splits } =
+            super::card::choose(files, Splits { place, asked: split, on_skip })?;
+        let asked = if names_splits.is_some() { split } else { Some(ALL) };
+        let splits = Splits { place: names_splits.as_deref().unwrap_or(place), asked, on_skip };
         files.par_iter().map(refuse_lfs_pointer).find_first(Result::is_err).transpose()?;
         let arrays =
             if is_tokenized(&files)? { TokenArray::take_from(place, &mut files)? } else { Vec::new() };

@@ -4,11 +4,14 @@
 //! - Any other value that tells the tokens with a loss apart, or that looks like the bounds of samples, is refused.
 //! - Every error completes a sentence that starts with the record's place.
 
+use std::collections::BTreeSet;
+
 use super::account::{Ledger, NO_LEDGER};
 use super::files::{InputFile, OnRead};
+use super::jinja::{self, Value};
+use super::keys::{self, as_number, has_word};
 use super::layouts::{Kind, Named};
 use super::records::{self, Fields, Record};
-use super::unread::may_choose_the_loss;
 use crate::DataError;
 
 const ATTENTION_MASK: &str = "attention_mask";
@@ -30,7 +33,9 @@ const LENGTHS: &str = "seq_lengths";
 /// They start again with each sample.
 const POSITIONS: &str = "position_ids";
 /// Tokenizers return these, and no trainer of a language model reads them.
-const HARMLESS: [&str; 2] = ["special_tokens_mask", "offset_mapping"];
+const HARMLESS: [&str; 3] = ["special_tokens_mask", "offset_mapping", "word_ids"];
+/// A list with more different texts is no mask.
+const KINDS_OF_TOKENS_MAX: usize = 4;
 /// The label of a token without a loss.
 pub(super) const IGNORED: i64 = -100;
 
@@ -95,9 +100,20 @@ pub(super) fn parse(record: &Fields, field: &str, ledger: &Ledger) -> Result<Vec
             None => samples.push(vec![(tokens[at], has_loss[at])]),
         }
     }
+    // Padding whose positions are all 0 looks like samples of one token, in which nothing is predicted.
+    if samples.len() > 1 {
+        samples.retain(|it| it.len() > 1);
+    }
+    samples.retain(|it| it.len() > 1 || it[0].1);
+    let row = Row {
+        tokens: &tokens,
+        is_trained: &is_trained,
+        is_first: &is_first,
+        kept: is_kept.iter().filter(|it| **it).count(),
+    };
     for (key, json) in unread {
-        if !HARMLESS.contains(&key) {
-            check_unread(key, json, &tokens, &is_trained, &is_first)?;
+        if let Some(value) = (!HARMLESS.contains(&key)).then(|| jinja::parse_json_text(json)).flatten() {
+            row.check_unread(key, &value)?;
         }
         ledger.ignore_key(key);
     }
@@ -127,63 +143,106 @@ fn ends_of(lengths: &[f64]) -> Option<Vec<usize>> {
     lengths.iter().scan(0, add).collect()
 }
 
-fn check_unread(
-    key: &str,
-    json: &str,
-    tokens: &[u32],
-    is_trained: &[bool],
-    is_first: &[bool],
-) -> Result<(), String> {
-    let count = tokens.len();
-    let chooses_tokens = match numbers(json) {
-        // Its entries may also be those of the next tokens.
-        Some(values)
-            if values.len() == count || values.len() + 1 == count && !are_bounds(&values, is_first) =>
-        {
-            let is_harmless = |shift: usize| {
-                let mut trained =
-                    (1..count).filter(|at| is_trained[*at]).map(|at| (values[at - shift], tokens[at]));
-                let first = trained.clone().next().map(|it| it.0);
-                let is_off =
-                    first.is_some_and(|it| it < 0.0 || it == 0.0 && (shift > 0 || may_choose_the_loss(key)));
-                trained.clone().all(|(value, token)| value == f64::from(token))
-                    || !is_off && trained.all(|(value, _)| Some(value) == first)
-            };
-            !(values.len() == count && is_harmless(0) || is_harmless(1))
-        }
-        Some(values) if are_bounds(&values, is_first) => {
-            return Err(format!(
-                r#"has {key:?}, which seems to bound packed samples, whose masks may be about the next token; write a record for each, or {LENGTHS:?} with "labels", or remove that key"#
-            ));
-        }
-        _ if json.starts_with(['[', '{']) => may_choose_the_loss(key) && !json.contains('"'),
-        _ => {
-            let is_a_place =
-                ["prompt", "prefix", "start"].iter().any(|it| key.contains(it)) && !key.ends_with("id");
-            let excludes_tokens = |prompt: usize| prompt <= count && is_trained[..prompt].contains(&true);
-            is_a_place && index(json).is_some_and(excludes_tokens)
-                || may_choose_the_loss(key) && (json == "false" || key != "label" && index(json) == Some(0))
-        }
-    };
-    match chooses_tokens {
-        true => Err(format!(
-            r#"has {key:?}, which seems to exclude tokens from the loss; write that as "labels" or "loss_mask", or remove that key"#
-        )),
-        false => Ok(()),
-    }
+/// What the known keys say of a record.
+struct Row<'a> {
+    tokens: &'a [u32],
+    is_trained: &'a [bool],
+    is_first: &'a [bool],
+    /// The number of tokens that are no padding.
+    kept: usize,
 }
 
-/// Whether these are the lengths, the starts or the ends of samples, and other ones than those that are known.
-fn are_bounds(values: &[f64], is_first: &[bool]) -> bool {
-    let count = is_first.len();
-    let as_lengths = ends_of(values).filter(|it| it.last() == Some(&count));
-    let as_places = values.iter().map(|it| whole(*it)).collect::<Option<Vec<_>>>().filter(|it| {
-        let reaches_an_end = it.first() == Some(&0) || it.last().is_some_and(|last| last + 1 >= count);
-        it.is_sorted_by(|a, b| a < b) && it.last().is_some_and(|last| *last <= count) && reaches_an_end
-    });
-    let is_new = |places: Vec<usize>| places.iter().any(|at| (1..count).contains(at) && !is_first[*at]);
-    // NeMo's only start says that a mask is about the next token.
-    values == [0.0] || values.len() > 1 && as_lengths.or(as_places).is_some_and(is_new)
+impl Row<'_> {
+    fn check_unread(&self, key: &str, value: &Value) -> Result<(), String> {
+        keys::refuse_media(key, value)?;
+        let mut chooses =
+            keys::about_the_loss(key, value).iter().any(|(key, it)| keys::changes_the_loss(key, it));
+        for (inner, value) in keys::flattened(key, value) {
+            // A tokenizer gives a batch of one.
+            let items = match &value {
+                Value::List(items) => match &items[..] {
+                    [Value::List(only)] if only.len() != 2 => only,
+                    _ => items,
+                },
+                _ => {
+                    chooses |= self.is_end_of_prompt(&inner, &value);
+                    continue;
+                }
+            };
+            if items.len() != self.tokens.len() && self.are_bounds(&inner, items) {
+                return Err(format!(
+                    r#"has {key:?}, which seems to bound packed samples, whose masks may be about the next token; write a record for each, or {LENGTHS:?} with "labels", or remove that key"#
+                ));
+            }
+            chooses |= self.tells_tokens_apart(&inner, items);
+        }
+        match chooses {
+            true => Err(format!(
+                r#"has {key:?}, which seems to exclude tokens from the loss; write that as "labels" or "loss_mask", or remove that key"#
+            )),
+            false => Ok(()),
+        }
+    }
+
+    fn is_end_of_prompt(&self, key: &str, value: &Value) -> bool {
+        let is_a_place = has_word(key, "prompt prefix") && has_word(key, "len length end token size")
+            || has_word(key, "answer response completion assistant loss target label")
+                && has_word(key, "start begin offset");
+        let prompt = as_number(value).and_then(whole).and_then(|it| self.is_trained.get(..it));
+        is_a_place && prompt.is_some_and(|it| it.contains(&true))
+    }
+
+    /// Whether a list has an entry for each token, or for each next token, and those with a loss differ in it.
+    fn tells_tokens_apart(&self, key: &str, items: &[Value]) -> bool {
+        let (count, is_about_loss) = (self.tokens.len(), keys::may_choose_the_loss(key));
+        if items.len() != count && items.len() + 1 != count {
+            return is_about_loss && has_word(key, "mask loss span") && !items.is_empty();
+        }
+        let trained = |shift: usize| {
+            (1..count).filter(|at| self.is_trained[*at]).map(move |at| (&items[at - shift], self.tokens[at]))
+        };
+        if items.iter().all(|it| it.as_text().is_some()) {
+            // The tokens' spellings are as many as the tokens.
+            let texts = || trained(count - items.len()).map(|(text, token)| (text.as_text(), token));
+            let kinds = BTreeSet::from_iter(texts().map(|it| it.0)).len();
+            return (2..=KINDS_OF_TOKENS_MAX).contains(&kinds)
+                && 2 * kinds <= BTreeSet::from_iter(texts().map(|it| it.1)).len();
+        }
+        let number =
+            |item: &Value| if matches!(item, Value::None) { Some(IGNORED as f64) } else { as_number(item) };
+        let is_harmless = |shift: usize| {
+            let first = trained(shift).next().and_then(|it| number(it.0));
+            let is_off = first.is_some_and(|it| it < 0.0 || it == 0.0 && (shift > 0 || is_about_loss));
+            trained(shift).all(|(item, token)| number(item) == Some(f64::from(token)))
+                || !is_off && trained(shift).all(|(item, _)| number(item) == first)
+        };
+        !(items.len() == count && is_harmless(0) || is_harmless(1))
+    }
+
+    /// Whether these are the lengths, the starts, the ends or the spans of samples, and other ones than those that are known.
+    fn are_bounds(&self, key: &str, items: &[Value]) -> bool {
+        let flat = items.iter().flat_map(|it| match it {
+            Value::List(span) if span.len() == 2 => &span[..],
+            _ => std::slice::from_ref(it),
+        });
+        let number = |it: &Value| as_number(it).filter(|_| matches!(it, Value::Integer(_) | Value::Float(_)));
+        let Some(values) = flat.map(number).collect::<Option<Vec<_>>>() else { return false };
+        let (count, are_spans) = (self.tokens.len(), values.len() > items.len());
+        let as_lengths =
+            ends_of(&values).filter(|it| it.last().is_some_and(|end| [count, self.kept].contains(end)));
+        let as_places = values.iter().map(|it| whole(*it)).collect::<Option<Vec<_>>>().filter(|it| {
+            let reaches_an_end =
+                it.first() == Some(&0) || it.last().is_some_and(|last| last + 1 >= self.kept);
+            it.is_sorted_by(|a, b| a < b || are_spans && a == b)
+                && it.last().is_some_and(|last| *last <= count)
+                && reaches_an_end
+        });
+        let is_new =
+            |places: Vec<usize>| places.iter().any(|at| (1..self.kept).contains(at) && !self.is_first[*at]);
+        // NeMo's only start still says that its mask is about the next token.
+        values == [0.0] && has_word(key, "start")
+            || values.len() > 1 && as_lengths.or(as_places).is_some_and(is_new)
+    }
 }
 
 /// How a source's samples end.

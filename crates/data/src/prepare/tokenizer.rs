@@ -41,8 +41,8 @@ pub(super) struct Tokenizer {
     model: Option<tokenizers::Tokenizer>,
     /// Encodes in place of `model` where that would give other tokens than transformers.
     older_model: Option<OffsetTokenizer>,
-    /// Whether transformers has [`scores`] that are not the exact ones.
-    has_rounded_scores: bool,
+    /// Whether transformers reads its [`scores`] exactly, if it has any.
+    pub has_exact_scores: Option<bool>,
 }
 
 impl Tokenizer {
@@ -67,7 +67,7 @@ impl Tokenizer {
             named_tokens: Some(BTreeMap::new()),
             model: None,
             older_model: None,
-            has_rounded_scores: false,
+            has_exact_scores: None,
         }
     }
 
@@ -124,7 +124,7 @@ impl Tokenizer {
             named_tokens: Some(BTreeMap::new()),
             model: Some(model),
             older_model: None,
-            has_rounded_scores: false,
+            has_exact_scores: None,
         })
     }
 
@@ -185,7 +185,7 @@ impl Tokenizer {
             named_tokens,
             model: exact.flatten().or(Some(model)),
             older_model: None,
-            has_rounded_scores: has_scores && !files.has_class,
+            has_exact_scores: has_scores.then_some(files.has_class),
         };
         let older_model =
             (is_inexact || may_strip_a_token(&described)).then(|| loaded.with_offsets()).transpose()?;
@@ -244,6 +244,7 @@ impl Tokenizer {
             return Self::load(files, separator, chat_template);
         };
         let separator = separator.or(data.special_tokens().end_of_text.as_ref().map(|token| &*token.text));
+        let files = Pretrained { has_class: data.manifest().has_exact_scores, ..files };
         Self::load(if has_chat { files_of(&data, files.json) } else { files }, separator, chat_template)
     }
 
@@ -326,7 +327,8 @@ impl Tokenizer {
         if self.model.is_none() {
             return Ok(OffsetTokenizer(None));
         }
-        let rounded = self.has_rounded_scores.then(|| scores::rounded_file(&self.json)).flatten();
+        let rounded =
+            (self.has_exact_scores == Some(false)).then(|| scores::rounded_file(&self.json)).flatten();
         let mut model = tokenizers_trainer::Tokenizer::from_bytes(
             rounded.as_ref().map_or(&self.json[..], String::as_bytes),
         )
@@ -348,7 +350,7 @@ fn files_of(data: &Dataset, json: Vec<u8>) -> Pretrained {
         tokens: data.named_tokens().cloned().unwrap_or(tokens),
         chat_template: special.chat_template.clone(),
         tool_use_template: special.tool_use_template.clone(),
-        has_class: false,
+        has_class: data.manifest().has_exact_scores,
     }
 }
 

@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use super::dialogue::{is_answer, message, present};
+use super::dialogue::{is_answer, message, present, role};
 use super::jinja::Value;
 use super::tracers::{self, TAG};
 
@@ -119,15 +119,22 @@ impl<'a, 't> Turns<'a, 't> {
             Vec::from_iter(others.iter().filter(|it| it.0.message == index || span.contains(&it.1.start)));
         let (before, through) = (&self.messages[..index], &self.messages[..=index]);
         let start = self.opening(before, own.first().map(|it| it.1.start))?;
-        let traced = results.first().zip(results.iter().map(|it| it.0.message).max());
-        let calls = own.iter().rfind(|it| it.0.key == "tool_calls").map(|it| (it.1.end, index));
-        // Results that are only numbers have no tracer.
-        let results_begin = match traced.map(|((_, first), last)| (first.start, last)) {
-            None if self.prints_results(through)? => Some(calls.ok_or_else(unclear)?),
-            traced => traced.filter(|it| it.1 >= index),
+        let calls = own.iter().rfind(|it| it.0.key == "tool_calls").map(|it| it.1.end);
+        let last = index + self.messages[index + 1..].iter().take_while(|it| role(it) == "tool").count();
+        // A result that is empty, a tag or a number has no tracer.
+        let has_text_after_calls = last > index && calls.is_some_and(|it| it < span.end);
+        let is_interrupted = || {
+            Ok::<_, String>(
+                has_text_after_calls && !(self.render)(through, false)?.contains(&self.text[span.clone()]),
+            )
+        };
+        let results_begin = match results.first() {
+            Some((_, first)) => Some(first.start),
+            None if self.prints_results(through)? || is_interrupted()? => Some(calls.ok_or_else(unclear)?),
+            None => None,
         };
         let parts = match results_begin {
-            Some((first, last)) => {
+            Some(first) => {
                 // Gemma prints an answer's calls, then their results, and then its text.
                 let late = Vec::from_iter(own.iter().filter(|it| it.1.start >= first));
                 let late_keys = Vec::from_iter(late.iter().map(|it| &*it.0.key));

@@ -1,67 +1,26 @@
 //! The values of a conversation's record that are neither rendered nor heeded.
 //!
 //! Invariant: each is named in the source's account, or refused if it could change the training. Its value decides that,
-//! together with the words of its key. Every error completes a sentence that starts with the record's place.
+//! together with the [words of its key](keys). Every error completes a sentence that starts with the record's place.
 
 use std::collections::BTreeSet;
 
 use super::account::{Ledger, quoted};
 use super::dialogue::{self, Dialogue, REASONING_KEYS, decoded, is_answer, present, role};
 use super::jinja::{self, Rendered, Value};
+use super::keys::{self, as_flag, as_number};
 use super::layouts::PAIRS;
 use crate::special_tokens::ANSWER_ROLES;
 
-/// A key with one of these words may say what has a loss. With the first, true means that something has none.
-const EXCLUDING_WORDS: [&str; 6] = ["masked", "skip", "ignore", "exclude", "excluded", "ignored"];
-const LOSS_WORDS: [&str; 8] = ["mask", "loss", "weight", "label", "train", "training", "trainable", "kto"];
 /// Beside a question or its answer, these hold more of it.
 const QUESTION_KEYS: [&str; 4] = ["prompt", "instruction", "input", "query"];
 /// These are what any conversation is about.
 const PASSAGE_KEYS: [&str; 2] = ["context", "documents"];
 /// Beside those of [`PAIRS`], these may hold the answer to a conversation's last question.
 const ANSWER_KEYS: [&str; 6] = ["chosen", "answer", "ideal", "ground_truth", "solution", "target"];
-const MEDIA_WORDS: [&str; 3] = ["image", "video", "audio"];
 /// A text with so many words, or with so many letters of a script without spaces, is no label.
 const PROSE_WORDS_MIN: usize = 4;
 const PROSE_LETTERS_MIN: usize = 12;
-
-/// In the singular and in lower case.
-fn words(key: &str) -> Vec<String> {
-    let mut spaced = String::new();
-    for (letter, before) in key.chars().zip([' '].into_iter().chain(key.chars())) {
-        spaced.extend((letter.is_uppercase() && before.is_lowercase()).then_some(' '));
-        spaced.extend(letter.to_lowercase());
-    }
-    let singular = |word: &str| word.strip_suffix('s').filter(|_| word != "loss").unwrap_or(word).to_owned();
-    spaced.split(|it: char| !it.is_alphanumeric()).map(singular).collect()
-}
-
-fn has_word(key: &str, among: &[&str]) -> bool {
-    words(key).iter().any(|it| among.contains(&it.as_str()))
-}
-
-pub(super) fn may_choose_the_loss(key: &str) -> bool {
-    has_word(key, &LOSS_WORDS) || has_word(key, &EXCLUDING_WORDS)
-}
-
-/// A cell of CSV is always a text.
-fn as_number(value: &Value) -> Option<f64> {
-    match value {
-        Value::Boolean(flag) => Some(f64::from(u8::from(*flag))),
-        Value::Integer(number) => Some(*number as f64),
-        Value::Float(number) => Some(*number),
-        Value::Text(text) => match text.trim().to_ascii_lowercase().as_str() {
-            "true" => Some(1.0),
-            "false" => Some(0.0),
-            number => number.parse().ok().filter(|it: &f64| it.is_finite()),
-        },
-        _ => None,
-    }
-}
-
-pub(super) fn as_flag(value: &Value) -> Option<bool> {
-    as_number(value).filter(|it| [0.0, 1.0].contains(it)).map(|it| it == 1.0)
-}
 
 /// All the texts within a value, but for the roles and the types of messages and their parts.
 fn texts<'a>(value: &'a Value) -> Vec<&'a str> {
@@ -86,12 +45,8 @@ pub(super) fn check_record(dialogue: &Dialogue, ledger: &Ledger) -> Result<(), S
     let is_said = |text: &&str| said.iter().any(|it| it.contains(text));
     let has_question = dialogue.messages.iter().any(|it| !is_answer(it) && role(it) != "system");
     for (key, value) in &dialogue.unread {
-        let (name, key_words) = (key.as_str(), words(key));
-        if matches!(&key_words[..], [only] if MEDIA_WORDS.contains(&only.as_str())) {
-            return Err(format!(
-                "has {key:?} beside its conversation; only text is trained, so remove such records, or that key"
-            ));
-        }
+        let name = key.as_str();
+        keys::refuse_media(key, value)?;
         // Trainers differ in where they put these, and a prompt has often been built from them already.
         let is_a_part = QUESTION_KEYS.contains(&name) && !has_question
             || dialogue.is_pair && (QUESTION_KEYS.contains(&name) || REASONING_KEYS.contains(&name));
@@ -108,55 +63,37 @@ pub(super) fn check_record(dialogue: &Dialogue, ledger: &Ledger) -> Result<(), S
         if is_an_answer && !dialogue.messages.last().is_some_and(is_answer) {
             return Err(format!("has its last answer under {key:?}; append that to the messages"));
         }
-        if may_choose_the_loss(key) {
-            check_loss_of_record(dialogue, key, value, ledger)?;
+        if keys::about_the_loss(key, value).iter().any(|(key, value)| changes_an_answer(dialogue, key, value))
+        {
+            return Err(format!(
+                r#"excludes or weighs an answer by {key:?}; remove such records or that key, and give each answer without a loss "weight": 0"#
+            ));
         }
+        keys::see_label(key, value, ledger);
         ledger.ignore_key(key);
     }
     Ok(())
 }
 
-fn check_loss_of_record(
-    dialogue: &Dialogue,
-    key: &str,
-    value: &Value,
-    ledger: &Ledger,
-) -> Result<(), String> {
-    let excludes = |value: &Value| as_flag(value) == Some(has_word(key, &EXCLUDING_WORDS));
-    let weighs = |value: &Value| {
-        let is_weight =
-            words(key).iter().all(|it| ["weight", "loss", "sample", "scale"].contains(&it.as_str()));
-        is_weight && key != "loss" && as_number(value).is_some_and(|it| it != 1.0)
-    };
-    let is_spelt_as_number = |it: &Value| {
-        !matches!(it, Value::Boolean(_)) && it.as_text().is_none_or(|it| it.trim().parse::<f64>().is_ok())
-    };
+fn changes_an_answer(dialogue: &Dialogue, key: &str, value: &Value) -> bool {
     let own = || dialogue.messages.iter().zip(&dialogue.has_loss).skip(dialogue.added);
-    let changes_the_loss = match decoded(value) {
+    match value {
         // It has an entry for each message, or for each answer.
         Value::List(flags) => {
+            let changes =
+                |flag: &Value| keys::changes_the_loss(key, &as_flag(flag).map_or(flag.clone(), Value::from));
             let by_flag = own().filter(|it| flags.len() == own().count() || is_answer(it.0));
             by_flag.clone().count() == flags.len()
-                && by_flag.zip(flags.iter()).any(|(it, flag)| *it.1 && (excludes(flag) || weighs(flag)))
+                && by_flag.zip(flags.iter()).any(|(it, flag)| *it.1 && changes(flag))
         }
         // NeMo names the role that has no loss.
         Value::Text(text)
-            if has_word(key, &["mask"]) && ANSWER_ROLES.contains(&text.to_lowercase().as_str()) =>
+            if keys::has_word(key, "mask") && ANSWER_ROLES.contains(&text.to_lowercase().as_str()) =>
         {
             true
         }
-        Value::Text(text) if key == "loss_scale" => &*text != "default",
-        _ if key == "label" && is_spelt_as_number(value) => {
-            as_number(value).into_iter().for_each(|it| ledger.see_class_or_flag(key, it));
-            false
-        }
-        _ => excludes(value) || weighs(value),
-    };
-    match changes_the_loss {
-        true => Err(format!(
-            r#"excludes or weighs an answer by {key:?}; remove such records or that key, and give each answer without a loss "weight": 0"#
-        )),
-        false => Ok(()),
+        Value::Text(text) if key == "loss_scale" => &**text != "default",
+        _ => keys::changes_the_loss(key, value),
     }
 }
 
@@ -247,27 +184,28 @@ fn check_key_of_messages(dialogue: &Dialogue, key: &str, text: &str) -> Result<(
     };
     for (index, message) in dialogue.messages.iter().enumerate() {
         let Some(value) = present(message, key) else { continue };
-        // Beside an answer, these are calls, results or thoughts, however short they are.
-        let has_objects = matches!(value, Value::List(items) if items.iter().any(|it| matches!(it, Value::Map(_))))
-            && (is_answer(message) || may_choose_the_loss(key));
-        let chooses = match may_choose_the_loss(key) {
-            true if key == "label" => is_answer(message) && as_flag(value) == Some(false),
-            true => {
-                has_objects || is_answer(message) && (as_number(value).is_some() || value.as_text().is_none())
-            }
-            // One that all messages have alike chooses none of them.
+        keys::refuse_media(key, value)?;
+        let has_objects = |value: &Value| matches!(value, Value::List(items) if items.iter().any(|it| matches!(it, Value::Map(_))));
+        let chooses = |(key, value): &(String, Value)| match keys::has_only_words(key, "label") {
+            true => is_answer(message) && as_flag(value) == Some(false),
             false => {
-                let mut own = dialogue.messages[dialogue.added..].iter();
-                is_answer(message) && flag(message).is_some() && own.any(|it| flag(it) != flag(message))
+                has_objects(value)
+                    || is_answer(message) && (as_number(value).is_some() || matches!(value, Value::List(_)))
             }
         };
-        if chooses {
+        let is_metadata = keys::describes(key) || keys::has_only_words(key, "label");
+        // A flag that all answers have alike chooses none of them.
+        let mut answers = dialogue.messages[dialogue.added..].iter().filter(|it| is_answer(it));
+        let tells_answers_apart =
+            is_answer(message) && flag(message).is_some() && answers.any(|it| flag(it) != flag(message));
+        if keys::about_the_loss(key, value).iter().any(chooses) || tells_answers_apart && !is_metadata {
             let remedy = r#"remove that key, and give each answer without a loss "weight": 0"#;
             return Err(dialogue.about(index, format!("whose {key:?} may choose what has a loss; {remedy}")));
         }
-        if texts(value).iter().any(|it| (has_objects || is_prose(it)) && !text.contains(it))
-            || has_objects && texts(value).is_empty()
-        {
+        // Beside an answer, objects are calls, results or thoughts, however short they are.
+        let is_structured = has_objects(value) && is_answer(message);
+        let loses_text = texts(value).iter().any(|it| (is_structured || is_prose(it)) && !text.contains(it));
+        if !is_metadata && (loses_text || is_structured && texts(value).is_empty()) {
             let remedy = "move it into the content, or remove that key";
             return Err(
                 dialogue.about(index, format!("whose {key:?} the chat template leaves out; {remedy}"))
