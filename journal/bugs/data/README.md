@@ -97,3 +97,4 @@
 | [PU3, CN18](pu3-cn18-an-epoch-by-tokens.md) | One epoch left out a quarter of one source's conversations, and repeated the other's. |
 | [PU11](pu11-the-subsets-of-a-card.md) | A hub folder's subset `all` was read beside its parts. |
 | [RS6](rs6-the-last-bit-of-a-score.md) | A Unigram tokenizer broke ties otherwise than `AutoTokenizer`. |
+| [FL1 to FL10](fl1-fl10-what-the-new-method-got-wrong.md) | The accounting of records trained on ids, padding and an empty result, and refused published metadata. |
