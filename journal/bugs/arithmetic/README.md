@@ -23,3 +23,4 @@
 | [RS1, RS4](rs1-rs4-weights-on-a-grid.md) | A job that tuned published weights computed with other weights than it exported. |
 | [CN4, CN5](cn4-cn5-rules-of-ramps-and-forks.md) | A ramp and a fork got the wrong arithmetic. |
 | [Findings that vanish](findings-that-vanish-with-a-generation.md) | Evidence of wrong arithmetic could vanish with its generation, and unchecked work could count. |
+| [G22](g22-one-set-of-weights.md) | A lasting fault that cancelled in one product's checksum did so in all. |

@@ -40,6 +40,8 @@ pub(super) struct Shape {
     pub scales_to_offsets: usize,
     /// The outer size that those sums were made for, from the first index of this view. 0 if that is within a panel.
     pub summed_outer: usize,
+    /// Chooses the weights of those sums. It follows from the whole matrix's sizes, and every view keeps it.
+    pub salt: u8,
 }
 
 impl Shape {
@@ -55,6 +57,7 @@ impl Shape {
             values_per_word,
             scales_to_offsets,
             summed_outer: outer,
+            salt: (((outer as u64) << 32 | depth as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8,
             ..Self::default()
         }
     }

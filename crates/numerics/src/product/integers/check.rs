@@ -405,6 +405,42 @@ mod tests {
         assert!(erring_after([0, 1]).is_none());
     }
 
+    thread_local! {
+        /// What is added to every vector of finished sums.
+        static LASTING_ERRORS: Cell<[i32; LANES]> = const { Cell::new([0; LANES]) };
+    }
+
+    struct Lasting;
+
+    impl Multiplier for Lasting {
+        type V = Portable;
+        const IS_UNROLLED: bool = false;
+
+        #[inline(never)]
+        fn whole(sum: Portable) -> Portable {
+            sum.add_integers(Portable::load(&LASTING_ERRORS.get().map(|it| f32::from_bits(it as u32))))
+        }
+    }
+
+    #[test]
+    fn a_lasting_fault_that_cancels_in_one_product_does_not_in_those_of_other_sizes() {
+        let (products, values) = (Products { path: Path::PORTABLE, rounding: Rounding::Int16 }, values());
+        let factors = [32, 64, 96, 128].map(|depth| {
+            let mut factors = <(Left, Right)>::default();
+            factors.0.pack(products, View::new(&values[..depth * PANEL], depth));
+            factors.1.pack(products, View::new(&values[..depth * PANEL], PANEL));
+            factors
+        });
+        for (up, down) in (0..LANES).flat_map(|up| (0..up).map(move |down| (up, down))) {
+            LASTING_ERRORS.set(std::array::from_fn(|it| (i32::from(it == up) - i32::from(it == down)) << 21));
+            let is_caught = |(left, right): &(Left, Right)| {
+                let (left, right) = (left.all().0, right.all().0);
+                checked(left, right, |out| pieces::multiply::<Lasting>(left, right, out, false)).is_none()
+            };
+            assert!(factors.iter().any(is_caught), "lanes {up} and {down} have passed everywhere");
+        }
+    }
+
     #[test]
     fn one_wrong_multiplication_or_scaling_gives_no_wrong_product() {
         check_wrong_steps::<Portable>(Rounding::Int16, DEPTH);

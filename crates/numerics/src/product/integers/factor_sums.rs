@@ -22,6 +22,8 @@ use crate::{LANES, Path, Vector, dispatch};
 pub(super) const LINES: usize = PANEL / LANES;
 /// A section's sums take the place of a panel's columns in this row of its scales and in the next.
 const FIRST_ROW: usize = 2;
+/// Of weights, for each side of a product.
+const SETS: usize = 16;
 const _: () = assert!(SPAN == 2 * PANEL && HALF == LANES);
 
 /// Those of the rows or the columns of a panel. They are odd, so one wrong sum always changes a checksum.
@@ -36,10 +38,18 @@ pub(super) struct Weights {
 }
 
 impl Weights {
+    /// They differ among matrices of different sizes, so a lasting fault that cancels in one product does not in all.
     #[inline(always)]
     pub fn of(shape: &Shape) -> &'static Self {
-        static BY_SIDE: [Weights; 2] = [Weights::new(0), Weights::new(PANEL)];
-        &BY_SIDE[usize::from(shape.is_left)]
+        static ALL: [Weights; 2 * SETS] = {
+            let (mut all, mut at) = ([const { Weights::new(0) }; _], 0);
+            while at < 2 * SETS {
+                all[at] = Weights::new(at * PANEL);
+                at += 1;
+            }
+            all
+        };
+        &ALL[usize::from(shape.salt) % SETS * 2 + usize::from(shape.is_left)]
     }
 
     /// Distinct `i16` in no simple order. No total of the first few is a multiple of four, since a wrong offset changes
