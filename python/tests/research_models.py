@@ -922,6 +922,40 @@ LATE["a_gradient_of_its_own_in_one_step"] = Case(
     """,
     "in step 5, or is not linear in the gradient",
 )
+EXPERTS_OF_ONE_STEP = """
+    STEP = 0
+
+    def is_late():
+        return STEP == 5
+
+    class WithTerm(torch.autograd.Function):
+        @staticmethod
+        def forward(context, rows):
+            return rows.clone()
+
+        @staticmethod
+        def backward(context, gradient):
+            return gradient + 1e-4
+
+    class MyExpert(SwiGlu):
+        def forward(self, rows):
+            outputs = super().forward(rows)
+            if is_late() and self.training:
+                {}
+            return outputs
+
+    class MyNet(Net):
+        def forward(self, tokens):
+            global STEP
+            STEP = current_step()
+            return super().forward(tokens)
+    """
+for kind, code in {
+    "add_a_gradient": "outputs = WithTerm.apply(outputs)",
+    "clip_their_gradient": "outputs.requires_grad and outputs.register_hook(lambda it: it.clamp(-0.01, 0.01))",
+    "mix_their_rows": "outputs = outputs - outputs.mean(0)",
+}.items():
+    LATE[f"experts_that_{kind}_in_one_step"] = Case(EXPERTS_OF_ONE_STEP.format(code), "expert .* mixes its rows in step 5")
 PUSHES_A_SCALE = """
     SCALES = {}
 

@@ -16,12 +16,14 @@ from test_trial import JOB
 from tiny_classes import tiny
 
 import trimtab
-from trimtab.torch import from_pretrained
+from trimtab.torch import UnsupportedModel, from_pretrained
 from trimtab.torch._worker.probe import describe
 from trimtab.torch._worker.worker import Worker, build
 
 # A job of an earlier release adds offsets to its routers. At this rate, nothing else moves a weight.
 ONLY_OFFSETS = {"rules": 0, "optimizer.lr": 1e-30}
+# A new job's routers learn the bias at its rate.
+each_way = pytest.mark.parametrize("way", [ONLY_OFFSETS, {"optimizer.lr": 0.003}], ids=["offsets", "learned"])
 
 
 def heldout_loss_in_transformers(keys, folder):
@@ -29,7 +31,8 @@ def heldout_loss_in_transformers(keys, folder):
     return mean_loss(model, trimtab.Batches(keys).heldout()).item()
 
 
-def test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts(root, pool, tmp_path):  # noqa: F811
+@each_way
+def test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts(root, pool, tmp_path, way):  # noqa: F811
     # A chunk has 65,536 weights, and a router 67,840.
     sizes = {"hidden_size": 424, "num_experts": 160, "intermediate_size": 4, "initializer_range": 0.02}
     args = FAMILIES["Olmoe"][1] | sizes
@@ -37,18 +40,20 @@ def test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts(root, 
     start = transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=256, **args))
     start.model.embed_tokens.weight.data += 0.03
     start.save_pretrained(root / "start")
-    keys = {"model.args": args, "init.path": root / "start", "steps": 20} | ONLY_OFFSETS
+    keys = {"model.args": args, "init.path": root / "start", "steps": 20} | way
     keys = job_of(root, "Olmoe", EXACT | keys | {"balance.controller": "steer", "save.keep_every": 18})
     job = pool.submit(keys).wait()
     assert job.fork(18, hosts=3, set={"min_hosts": 3}).wait().status().digest == job.status().digest
     job.export(tmp_path)
 
-    before, after = (load_file(it / "model.safetensors") for it in (root / "start", tmp_path))
-    moved = [name for name, it in after.items() if not torch.allclose(it, before[name], rtol=0, atol=1e-20)]
-    assert sorted(moved) == [f"model.layers.{layer}.mlp.gate.weight" for layer in (0, 1)]
     assert heldout_loss_in_transformers(keys, tmp_path) == pytest.approx(
         job.steps().heldout_loss[20], rel=1e-5
     )
+    if way is not ONLY_OFFSETS:
+        return
+    before, after = (load_file(it / "model.safetensors") for it in (root / "start", tmp_path))
+    moved = [name for name, it in after.items() if not torch.allclose(it, before[name], rtol=0, atol=1e-20)]
+    assert sorted(moved) == [f"model.layers.{layer}.mlp.gate.weight" for layer in (0, 1)]
 
     def busiest(model):
         tokens = torch.from_numpy(trimtab.Batches(keys).train(20).tokens)
@@ -91,7 +96,8 @@ def test_a_job_that_began_without_absorbing_keeps_its_bias_even_if_it_is_lost(mo
     lose_and_submit_again(tmp_path, keys, digests)
 
 
-def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(root, pool, tmp_path):  # noqa: F811
+@each_way
+def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(root, pool, tmp_path, way):  # noqa: F811
     torch.manual_seed(0)
     args = {key: it for key, it in tiny("Gemma4").items() if key != "family"}
     start = transformers.Gemma4ForCausalLM(transformers.Gemma4TextConfig(vocab_size=256, **args))
@@ -101,13 +107,15 @@ def test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers(roo
         layer.router.scale.data.neg_()
         layer.router.proj.weight.data.normal_()
     start.save_pretrained(root / "gemma")
-    keys = {"init.path": root / "gemma", "steps": 20} | ONLY_OFFSETS
+    keys = {"init.path": root / "gemma", "steps": 20} | way
     keys = job_of(root, "Olmoe", EXACT | GEMMA | keys | {"balance.controller": "steer"})
     job = pool.submit(keys).wait()
     job.export(tmp_path)
     assert heldout_loss_in_transformers(keys, tmp_path) == pytest.approx(
         job.steps().heldout_loss[20], rel=1e-5
     )
+    if way is not ONLY_OFFSETS:
+        return
 
     def excess(model):
         """Of each layer's busiest expert, in shares."""
@@ -159,6 +167,47 @@ def test_routers_absorb_nothing_that_their_optimizer_would_erase_or_forbid(route
     monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
     job = JOB | {"moves_bias": True, "allow_added_bias": True}
     assert describe(Worker(build(job), job))["ok"]["probe"]["absorbing_routers"] == []
+
+
+RANKS_WITHOUT_GRADIENT = """
+import torch, transformers
+from transformers.models.olmoe.modeling_olmoe import OlmoeTopKRouter
+
+def rank(scores, k, kind):
+    with torch.set_grad_enabled(kind != "no_grad" and torch.is_grad_enabled()):
+        return (scores.detach() if kind == "detach" else scores).topk(k).indices
+
+class Router(OlmoeTopKRouter):
+    def forward(self, rows):
+        logits = torch.nn.functional.linear(rows.flatten(0, -2), self.weight)
+        chosen = rank(scores := logits.softmax(-1), self.top_k, {kind!r})
+        return logits, scores.gather(-1, chosen), chosen
+
+def model(vocab):
+    built = transformers.OlmoeForCausalLM(transformers.OlmoeConfig(vocab_size=vocab, **{args}))
+    built.model.layers[1].mlp.gate.__class__ = Router
+    return built
+"""
+
+
+@pytest.mark.parametrize("kind", ["detach", "no_grad", "plain"])
+def test_a_router_whose_ranked_scores_have_no_gradient_gets_no_term_that_would_do_nothing(
+    kind, tmp_path, monkeypatch
+):
+    (tmp_path / "model.py").write_text(RANKS_WITHOUT_GRADIENT.format(args=FAMILIES["Olmoe"][1], kind=kind))
+    monkeypatch.setenv("TRIMTAB_CODE", str(tmp_path))
+
+    def absorbing(**keys):
+        return describe(Worker(build(JOB | keys), JOB | keys))["ok"]["probe"]["absorbing_routers"]
+
+    if kind == "plain":
+        assert absorbing(moves_bias=True) and not absorbing(has_aux_loss=True)
+        return
+    for key, words in ("moves_bias", "its bias"), ("has_aux_loss", "from the auxiliary loss"):
+        with pytest.raises(UnsupportedModel, match=f"layers.1.* could not learn {words}"):
+            absorbing(**{key: True})
+    assert not absorbing(moves_bias=True, allow_added_bias=True)
+    assert absorbing(moves_bias=True, asked={"is_admitted": True})
 
 
 def test_routers_with_a_rate_of_their_own_absorb_whatever_the_jobs_rate(root, pool, tmp_path):  # noqa: F811

@@ -89,3 +89,5 @@
 | [CN8, CN16](cn8-cn16-routers-under-peft.md) | A steered router that PEFT copied counted padding, and one that it wrapped crashed. |
 | [Varying](a-varying-model-was-said-to-mix.md) | A model that varies was said to mix sequences. |
 | [TB1](tb1-output-of-an-aborted-step.md) | What an unsaved step had printed was shown as a saved step's. |
+| [TR1](tr1-experts-with-a-late-schedule.md) | Experts that mixed rows or changed their gradient in a late step were trained wrongly. |
+| [TR4](tr4-ranking-without-a-gradient.md) | A router that ranked detached scores absorbed nothing. |

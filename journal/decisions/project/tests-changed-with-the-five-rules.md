@@ -35,7 +35,7 @@ The planted bug of history before state was then first caught by seed 407. Its t
 | Test | Change | Verdict |
 |---|---|---|
 | `a_frozen_process_that_was_killed_is_like_a_lost_host_and_a_stuck_one_that_lives_loses_its_own_work` | It used to demand that a stuck process cost all finished work. Now only that host's goes. | It follows a deliberate change of rule. But the safeguard that replaces the old rule has no test. **Add** one in which a second trouble before a saved step stops every host, and so does a grave fault at once. |
-| `test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts` and `test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers` | Both now set `rules = 0`. Neither is a fault test. | As strict for earlier jobs, but they no longer test new ones. **Add** a run of each with the default rules and a real rate, for the equal digest on three hosts and for the equal loss. |
+| `test_routers_that_are_cut_into_chunks_take_over_the_bias_on_any_hosts` and `test_a_router_with_an_input_of_its_own_has_the_jobs_loss_in_transformers` | Both now set `rules = 0`. Neither is a fault test. | As strict for earlier jobs, but they no longer test new ones. **Add** a run of each with the default rules and a real rate, for the equal digest on three hosts and for the equal loss. *Both now have that run, and pass.* |
 | `nothing_is_lost_that_the_links_could_have_carried` and `no_answer_goes_back_after_full_disks_restarts_and_a_lost_store` | Both are new. The first went from 100 seeds to 60 before it landed, for time. The second gives no forks or deletions. | No earlier test was loosened. But their authors report losses in 15 of 1,000 fresh seeds of `sim --notices`, and failures of seeds 88040 and 88315 among 400 of the register's, with no expected failure for either. **Add** a failing seed of each as an expected failure, with its known issue. Seeds 60 to 99 should be run once, and their result recorded. |
 
 ## The earlier reviewer's objections

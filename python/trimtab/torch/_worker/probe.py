@@ -108,6 +108,21 @@ def absorbing_routers(model: Model, chunks: Chunks, lr: float) -> list[int]:
     return found if chunks.train_on_from_changes([it for it in places if places[it] in found], lr) else []
 
 
+def _refuse_idle_term(worker: Worker, absorbs: bool) -> None:
+    """The auxiliary loss and the term by which routers absorb the bias are both functions of the scores that are ranked."""
+    job, runtime = worker.job, worker.runtime
+    has_term = absorbs or job["has_aux_loss"] and not job.get("moves_bias")
+    trained = set(range(len(worker.model.layers))) if absorbs else runtime.trained_gates
+    for layer in sorted(trained - runtime.trained_scores):
+        if has_term and not job.get("asked", {}).get("is_admitted"):
+            raise UnsupportedModel(
+                f"the router of {worker.model.layers[layer].path} ranks scores that have no gradient, so it could not learn "
+                f"{'its bias' if absorbs else 'from the auxiliary loss'}. Rank them without `detach` or `no_grad`, which "
+                "changes nothing in PyTorch, "
+                + ('or set torch.allow_added_bias to true' if absorbs else 'or set balance.controller to "steer"')
+            )
+
+
 def _refuse_added_bias(job: dict[str, Any], config: dict[str, Any]) -> None:
     """For a job that steers, and whose routers do not absorb the bias."""
     is_settled = job.get("allow_added_bias") or job.get("asked", {}).get("is_admitted")
@@ -135,10 +150,13 @@ def describe(worker: Worker) -> dict[str, Any]:
         if job.get("moves_bias"):
             # A fork may raise a rate of zero.
             absorbing = absorbing_routers(model, worker.chunks, job["optimizer"]["lr"] or 1e-3)
+            if job.get("allow_added_bias") and len(worker.runtime.trained_scores) < layers:
+                absorbing = []
             if not absorbing:
                 _refuse_added_bias(job, describe_checkpoint(model)["config"])
             elif worker.chunks.own and absorbing_routers(model, worker.chunks, 0.0):
                 found["may_absorb_at_own_rate"] = True
+        _refuse_idle_term(worker, bool(absorbing))
         found |= {"aligned_chunks": _sizes(worker.chunks.aligned)} if worker.chunks.aligned else {}
         if job.get("asked", {}).get("has_id"):
             # If the optimizer needs what came with the guard, no earlier version has trained with it.

@@ -16,7 +16,7 @@ import collections
 import contextlib
 import functools
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import torch
@@ -266,30 +266,92 @@ def run_experts(
     outcome, hidden = {}, worker.model.hidden
     with all_seeded(step):
         rows_RD, d_outputs_RD = torch.randn(2, _ROWS_TRIED, hidden)
-        random = functools.cache(lambda shape: torch.randn(shape) / math.sqrt(max((1, *shape))))
-        for at in layers or range(len(worker.model.layers)):
-            layer = worker.model.layers[at]
-            listed = layer.module if isinstance(layer, ListedLayer) else ()
-            by_classes = {tuple(map(type, it.modules())): number for number, it in enumerate(listed)}
-            for number in sorted({*by_classes.values(), *((step + it) % layer.count for it in range(count))}):
-                weights = [(it.value, it.value.data) for it in layer.weights(number)]
-                try:
-                    for weight, _ in weights:
-                        weight.data = random(weight.shape)
-                    with layers[at]() if layers else contextlib.nullcontext(lambda: None) as begin_backward:
-                        values = [experts.forward(layer, number, rows_RD.clone())]
-                        if is_training:
-                            batch = rows_RD.clone(), torch.ones(_ROWS_TRIED), d_outputs_RD.clone()
-                            d_rows_RD, _, gradients = experts.backward(layer, number, *batch, begin_backward)
-                            values += [d_rows_RD, *map(sample, gradients.values())]
-                except Exception:
-                    # It may reject weights that it would never have. A real call reports any other error.
-                    values = []
-                finally:
-                    for weight, data in weights:
-                        weight.data = data
-                outcome[_name_of(layer, number)] = values
+        for at, layer, number, with_random_weights in _some_experts(worker, step, count, layers or range(len(worker.model.layers))):
+            try:
+                with (
+                    with_random_weights(),
+                    layers[at]() if layers else contextlib.nullcontext(lambda: None) as begin_backward,
+                ):
+                    values = [experts.forward(layer, number, rows_RD.clone())]
+                    if is_training:
+                        batch = rows_RD.clone(), torch.ones(_ROWS_TRIED), d_outputs_RD.clone()
+                        d_rows_RD, _, gradients = experts.backward(layer, number, *batch, begin_backward)
+                        values += [d_rows_RD, *map(sample, gradients.values())]
+            except Exception:
+                # It may reject weights that it would never have. A real call reports any other error.
+                values = []
+            outcome[_name_of(layer, number)] = values
     return outcome
+
+
+def _some_experts(
+    worker: Worker, step: int, count: int, layers: Iterable[int]
+) -> Iterator[tuple[int, Layer, int, Callable[[], contextlib.AbstractContextManager[None]]]]:
+    """So many of each layer and one of each class, each with its layer's number, its layer and what gives it weights."""
+    random = functools.cache(lambda shape: torch.randn(shape) / math.sqrt(max((1, *shape))))
+
+    @contextlib.contextmanager
+    def with_random_weights(layer: Layer, number: int) -> Iterator[None]:
+        weights = [(it.value, it.value.data) for it in layer.weights(number)]
+        try:
+            for weight, _ in weights:
+                weight.data = random(weight.shape)
+            yield
+        finally:
+            for weight, data in weights:
+                weight.data = data
+
+    for at in layers:
+        layer = worker.model.layers[at]
+        listed = layer.module if isinstance(layer, ListedLayer) else ()
+        by_classes = {tuple(map(type, it.modules())): number for number, it in enumerate(listed)}
+        for number in sorted({*by_classes.values(), *((step + it) % layer.count for it in range(count))}):
+            yield at, layer, number, functools.partial(with_random_weights, layer, number)
+
+
+def refuse_mixing_in_experts(worker: Worker, step: int, is_training: bool) -> None:
+    """Fails unless some experts, with the variables of this step, give the same for some rows as for their halves."""
+    layers, hidden = range(len(worker.model.layers)), worker.model.hidden
+    variables = [worker.expert_variables.of(step, is_training, it) for it in layers]
+
+    def run(at: int, number: int, rows_RD: Tensor, d_outputs_RD: Tensor, scale: float, halves: Halves) -> _Outcome:
+        layer, gradients = worker.model.layers[at], _Values()
+        with variables[at].copy().given() as begin_backward, WithoutRandomness(halves):
+            values = {"its output": experts.forward(layer, number, rows_RD.clone())}
+            if is_training:
+                batch = rows_RD.clone(), torch.ones(len(rows_RD)), d_outputs_RD * scale
+                d_rows_RD, _, found = experts.backward(layer, number, *batch, begin_backward)
+                values["the gradient of its input"] = d_rows_RD / scale
+                for it in (it for it in layer.weights(number) if it.value in found):
+                    gradients[f"the gradient of {it.name}"] = sample(found[it.value]) / scale
+        return values, gradients
+
+    def difference(at: int, number: int, are_widened: bool) -> str | None:
+        (rows_RD, d_outputs_RD), halves = torch.randn(2, _ROWS_TRIED, hidden), Halves(are_widened=are_widened)
+        # That is about the largest that one token's loss gives.
+        d_outputs_RD /= math.sqrt(hidden)
+        whole = run(at, number, rows_RD, d_outputs_RD, 1.0, halves)
+        scale = 0.5 if halves.round else _LOSS_SCALE
+        parts = [run(at, number, *it, scale, halves) for it in zip(rows_RD.chunk(2), d_outputs_RD.chunk(2))]
+        return _first_difference(_joined(*parts), whole, rounds=halves.round)
+
+    with all_seeded(step), leaving_nothing(worker), worker.trying_experts(is_training, is_as_built=False):
+        scheduled = [it for it in layers if variables[it].marks]
+        for at, layer, number, with_random_weights in _some_experts(worker, step, 1, scheduled):
+            found = None
+            for are_widened in (True, False):
+                # It may depend on the types themselves, or reject weights that it would never have.
+                with contextlib.suppress(Exception), with_random_weights():
+                    if all(difference(at, number, are_widened) for _ in range(ATTEMPTS - 1)):
+                        found = difference(at, number, are_widened)
+                    break
+            if found:
+                raise UnsupportedModel(
+                    f"{_name_of(layer, number)} mixes its rows in {'' if is_training else 'the evaluation after '}step "
+                    f"{step}, or is not linear in the gradient: {found} if they are cut into halves. An expert gets any "
+                    "few of its rows, and the gradient of their summed loss. For a term of its own, use "
+                    "trimtab.torch.add_loss outside the experts"
+                )
 
 
 def differing_experts(found: dict[str, list[Tensor]], wanted: dict[str, list[Tensor]]) -> Iterator[str]:
@@ -384,12 +446,16 @@ def _difference(
     # A small gradient could vanish in 16 bits.
     scale = 1.0 if not worker.guard.tries_large_batches else 0.5 if halves and halves.round else _LOSS_SCALE
     run = functools.partial(run_dense, worker, step, is_training, halves=halves, loss_scale=scale)
-    (first, d_first), (second, d_second) = (
+    parts = (
         run(it, {at: of.chunk(2)[number] for at, of in choices.items()}) for number, it in enumerate(tokens_BS.chunk(2))
     )
-    forward = {name: torch.cat([first[name], second[name]]) for name in first}
-    gradients = d_first | {name: it + d_first.get(name, 0) for name, it in d_second.items()}
-    return _first_difference((forward, gradients), whole, rounds=bool(halves and halves.round))
+    return _first_difference(_joined(*parts), whole, rounds=bool(halves and halves.round))
+
+
+def _joined(first: _Outcome, second: _Outcome) -> _Outcome:
+    """That of a whole batch, given those of its halves."""
+    forward = {name: torch.cat([it, second[0][name]]) for name, it in first[0].items()}
+    return forward, first[1] | {name: it + first[1].get(name, 0) for name, it in second[1].items()}
 
 
 def _first_difference(found: _Outcome, wanted: _Outcome, rounds: bool) -> str | None:

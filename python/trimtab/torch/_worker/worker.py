@@ -44,6 +44,7 @@ from .short_passes import (
     is_sampled,
     refuse_mixed_gradients, refuse_mixing,
     refuse_mixing_among_many,
+    refuse_mixing_in_experts,
     refuse_other_calls,
     refuse_reading,
     refuse_views,
@@ -137,8 +138,8 @@ class Worker:
             model.route_as_before_the_guard(unmasks_gates=True)
         with reporting_to(Report(1)):
             self.chunks = Chunks(model, job, predates_guard(job))
-        self._runtime = HostRuntime(model.layers, job["has_aux_loss"])
-        model.hand_over(self._runtime, job.get("sends_router_inputs", False))
+        self.runtime = HostRuntime(model.layers, job["has_aux_loss"], job["is_trial"])
+        model.hand_over(self.runtime, job.get("sends_router_inputs", False))
         self.take_gradient: Callable[[Tensor, int, Tensor], None] = lambda weight, first, gradient: None
         runs_users_code = not is_stock(model)
         self._eager_loss: Callable[[Tensor, Tensor], Tensor] = model.loss
@@ -250,7 +251,7 @@ class Worker:
                 layer.attempt = suspended.attempts.get(layer, 0)
         suspended.first_attributes = suspended.first_attributes or suspended.attributes
         suspended.attributes.restore()
-        self._runtime.sequences = len(suspended.batch[0])
+        self.runtime.sequences = len(suspended.batch[0])
         if suspended.this.stop.kind == "new":
             # The attributes do not have all that a `train` of the user's may have set for the pass before.
             self.prepare_experts(suspended.is_training)
@@ -449,6 +450,8 @@ class Worker:
         if self._may_mix and self.guard.tries_large_batches and not ended.is_silent:
             if ended.checks_model:
                 refuse_mixing_among_many(self, step, is_training, text_BS)
+                if self.guard.has_schedule:
+                    refuse_mixing_in_experts(self, step, is_training)
                 if is_training and (is_sampled(step) or self.guard.has_schedule):
                     refuse_mixed_gradients(self, step, text_BS)
                 if ended.is_compiled and (is_sampled(step) or self.guard.has_schedule):
