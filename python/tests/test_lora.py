@@ -3,6 +3,7 @@
 import json
 import shutil
 import sysconfig
+import warnings
 from fnmatch import fnmatch
 from pathlib import Path
 
@@ -146,6 +147,12 @@ def test_an_adapter_with_a_base_that_is_finer_than_bfloat16_is_the_merged_model(
         if name.endswith(".gate.weight")
     ]
     assert routers and all(torch.equal(it, it.bfloat16().float()) for it in routers)
+
+    shutil.rmtree(base)
+    with pytest.warns(trimtab.TrimtabWarning, match="Round the base's parameters likewise"):
+        rounded.export(tmp_path / "without-its-base", adapter=True)
+    with warnings.catch_warnings(action="error", category=trimtab.TrimtabWarning):
+        job.export(tmp_path / "exact", adapter=True)
 
 
 def test_a_bias_that_the_controller_moves_cannot_be_frozen(cluster, root):

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import warnings
 
 import pytest
 import random_models
@@ -55,6 +56,13 @@ def test_an_upcycled_model_has_them_too(tmp_path):
 def test_an_export_warns_of_gates_that_vllm_would_normalize(cluster, keys, tmp_path):  # noqa: F811
     with pytest.warns(trimtab.TrimtabWarning, match="vLLM always normalizes"):
         cluster.submit(keys | {"model.top_k": 1}).wait(timeout=600).export(tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=trimtab.TrimtabWarning, reason="docs/known-issues.md")
+def test_vllm_has_every_setting_of_a_new_top_1_model(cluster, keys, tmp_path):  # noqa: F811
+    job = cluster.submit(keys | {"model.top_k": 1}).wait(timeout=600)
+    with warnings.catch_warnings(action="error", category=trimtab.TrimtabWarning):
+        job.export(tmp_path)
 
 
 def test_an_unsteered_class_gets_no_added_tensor(cluster, root, keys, tmp_path):  # noqa: F811

@@ -5,6 +5,7 @@ import random
 import pytest
 import torch
 import transformers
+from safetensors.torch import load_file
 from test_own_models import mean_loss
 
 import trimtab
@@ -67,8 +68,17 @@ def test_a_job_reports_the_gain_of_its_export(root, pool, tmp_path, name):
     assert reported_part({}) == pytest.approx(1, abs=0.2)
 
 
-def test_an_export_in_bfloat16_keeps_the_gain(root, pool, tmp_path):
-    keys = job_from(root / tmp_path.name, torch.bfloat16) | {"optimizer.lr": 1e-5}
+def test_a_second_job_that_freezes_weights_keeps_what_the_first_has_learned(root, pool, tmp_path):
+    keys, tuned = job_from(root / tmp_path.name, torch.bfloat16), root / "first-stage"
+    pool.submit(keys).wait().export(tuned)
+    pool.submit(keys | {"init.path": tuned, "model.freeze": ["*.experts.*"]}).wait().export(tmp_path)
+    first, second = (load_file(it / "model.safetensors") for it in (tuned, tmp_path))
+    assert all(torch.equal(it, second[name]) == (".experts." in name) for name, it in first.items())
+
+
+@pytest.mark.parametrize("rules", [{}, {"rules": 0}], ids=["new", "earlier"])
+def test_an_export_in_bfloat16_keeps_the_gain(root, pool, tmp_path, rules):
+    keys = job_from(root / tmp_path.name, torch.bfloat16) | {"optimizer.lr": 1e-5} | rules
     job = pool.submit(keys).wait()
     for dtype in ("f32", "bf16"):
         job.export(tmp_path / dtype, dtype=dtype)

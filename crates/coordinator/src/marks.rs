@@ -15,6 +15,9 @@ use trimtab_checkpoint::saved::Manifest;
 /// Marks lie in the job's record, which is short. The earliest one says all that an owner needs to know.
 const INHERITED_MAX: usize = 3;
 const ACCUSED_MAX: usize = 6;
+const NAME_CHARS_MAX: usize = 64;
+/// Follows the name of a host that is no contributor of the job itself, and may have been in another pool.
+const OF_INITIAL_WEIGHTS: &str = " of init.path";
 
 /// Saved steps of a job that a host helped compute before it was found to be faulty.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -25,9 +28,24 @@ pub struct SuspectSteps {
     pub last_step_before: u64,
 }
 
+impl SuspectSteps {
+    /// For a host that the export which a job began from names. Whoever wrote that folder chose the name.
+    pub(crate) fn of_initial_weights(host: &str) -> Self {
+        let name = host.trim_end_matches(OF_INITIAL_WEIGHTS).chars().filter(|it| !it.is_control());
+        Self { host: String::from_iter(name.take(NAME_CHARS_MAX)) + OF_INITIAL_WEIGHTS, last_step_before: 0 }
+    }
+}
+
 impl fmt::Display for SuspectSteps {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { host, last_step_before: step } = self;
+        if let Some(host) = host.strip_suffix(OF_INITIAL_WEIGHTS) {
+            return write!(
+                formatter,
+                "host {host} helped compute the export that this job began from, and was found to compute wrongly, so all \
+                 steps may be wrong; to be sure of the result, start again from an export without that mark"
+            );
+        }
         let remedy = if *step == 0 { "the start" } else { "that step or an earlier one" };
         write!(
             formatter,

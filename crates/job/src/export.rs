@@ -158,7 +158,9 @@ impl TensorFile {
     ) -> Result<Bytes, ExportError> {
         let mut values = self.values(piece, saved, adapters)?;
         // The nearest bfloat16 of a tuned weight is often the one that it began as.
-        if dtype == ExportDtype::Bf16 && self.job.spec.follows(Rule::UnbiasedWeights) {
+        let spec = &self.job.spec;
+        let is_tuned = spec.init.is_some() || spec.base.is_some() || spec.follows(Rule::UnbiasedWeights);
+        if dtype == ExportDtype::Bf16 && is_tuned {
             round_to_bf16_unbiased(Path::chosen(), 0, &mut values);
         }
         Ok(Bytes::from(dtype.encode(&values)).slice(bytes))

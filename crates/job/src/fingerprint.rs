@@ -32,6 +32,13 @@ static DEFAULTS: LazyLock<Keys> = LazyLock::new(|| {
     keys_of(&JobSpec::parse_saved("steps = 1\ndata.path = 'data'").expect("the least job file"))
 });
 
+impl JobSpec {
+    /// Whether no process before `protocol` can have computed any of its steps, since its fingerprint covers a rule of that.
+    pub fn result_needs_protocol(&self, protocol: u32) -> bool {
+        Rules::in_earlier_keys(self.rules.of_result().number()).protocol_needed() >= Some(protocol)
+    }
+}
+
 pub(crate) fn fingerprint(spec: &JobSpec, data_digest: blake3::Hash) -> blake3::Hash {
     hash(&keys_of(spec), &DEFAULTS, data_digest)
 }
@@ -86,6 +93,7 @@ fn text(value: &Value) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Rule;
 
     #[test]
     fn a_later_key_counts_only_away_from_its_default() {
@@ -97,6 +105,18 @@ mod tests {
         assert_eq!(hash(&new, &new, data), before);
         assert_ne!(hash(&with("model.dropout", "1"), &new, data), before);
         assert_eq!(hash(old, &with("model.layers", "9"), data), before, "a first key's default has changed");
+    }
+
+    #[test]
+    fn only_a_rule_that_changes_the_result_shows_which_release_has_computed_it() {
+        let needs_15 = |rule: Rule| {
+            let text = format!("steps = 1\ndata.path = 'data'\nrules = {}", rule as u64);
+            JobSpec::parse_saved(&text).unwrap().result_needs_protocol(15)
+        };
+        assert_eq!(
+            [Rule::TinyGradients, Rule::FineRows, Rule::CountsSkips].map(needs_15),
+            [false, false, true]
+        );
     }
 
     #[test]

@@ -5,7 +5,7 @@ use trimtab_model::weights::{AdaptedFolder, ModelFolder, adapter_config_json, wi
 use trimtab_model::{FrozenInF32, LoraConfig, ModelLayout};
 
 use crate::init::InitConfig;
-use crate::{Job, JobError, JobSpec};
+use crate::{Job, JobError, JobSpec, Rule};
 
 /// Of each tensor, when an export asks whether it was rounded. A whole folder would take too long to read.
 const VALUES_SAMPLED: usize = 1 << 12;
@@ -18,8 +18,7 @@ impl JobSpec {
 
     /// The default of `model.frozen_in_f32` for a job that starts from `folder`.
     ///
-    /// PEFT adds adapters to the folder's weights as they are, so a job with adapters rounds none. A job without them keeps
-    /// the routers of a model that is otherwise in bfloat16.
+    /// No frozen weight is rounded. The nearest bfloat16 of one that an earlier job has tuned is often the one that it began as.
     pub(crate) fn frozen_weights_that_need_f32(
         &self,
         folder: &ModelFolder,
@@ -32,13 +31,12 @@ impl JobSpec {
         let layout =
             ModelLayout::new(&self.model, vocab).for_training(&self.model, self.lora.as_ref(), false);
         let mut needed = None;
-        for (name, shape) in layout.weights(&self.model, vocab) {
+        for (name, shape) in layout.frozen_weights(&self.model, vocab, self.lora.is_some()) {
             if folder.is_finer_than_bf16(&name, &shape, values_max)? {
-                match layout.sensitive_tensors().find(|it| it.name == name) {
-                    Some(tensor) if tensor.is_frozen => needed = Some(FrozenInF32::Routers),
-                    Some(_) => {}
-                    None => return Ok(self.lora.is_some().then_some(FrozenInF32::All)),
+                if !layout.sensitive_tensors().any(|it| it.name == name) {
+                    return Ok(Some(FrozenInF32::All));
                 }
+                needed = Some(FrozenInF32::Routers);
             }
         }
         Ok(needed)
@@ -105,16 +103,28 @@ impl Job {
         Err(JobError::key(key, format!("{problem}; export the whole model")))
     }
 
-    /// A weight of the job's folder that the adapters were trained on only after it was rounded to bfloat16. A folder that
-    /// is gone cannot be judged.
+    /// A weight of the job's folder that the adapters were trained on only after it was rounded to bfloat16. If that
+    /// folder is gone, the job's keys tell whether it has rounded any, and the first is named.
     pub fn rounded_base_weight(&self, roots: &DataRoots) -> Option<String> {
         let in_f32 = self.spec.model.frozen_in_f32.unwrap_or_default();
         let (_, base) = self.separable_adapters().ok().filter(|_| in_f32 != FrozenInF32::All)?;
         // A fork has no `[init]`.
         let init =
             self.spec.init.clone().unwrap_or(InitConfig { path: base.path.clone(), ..Default::default() });
-        let folder = init.open(&self.spec, self.vocab, &self.opener(roots)).ok()?;
         let layout = self.native().layout();
+        let Ok(folder) = init.open(&self.spec, self.vocab, &self.opener(roots)) else {
+            // Binding stores this value only against its default. Releases without that key rounded every base.
+            let was_asked = self.spec.model.frozen_in_f32 == Some(FrozenInF32::None);
+            let had_no_choice = self.spec.model.frozen_in_f32.is_none()
+                && !self.spec.follows(Rule::UnbiasedWeights)
+                && self
+                    .spec
+                    .base
+                    .as_ref()
+                    .is_some_and(|it| !it.has_side_files() && it.declares_finer_weights());
+            let first = layout.weights(&self.spec.model, self.vocab).into_iter().next();
+            return first.filter(|_| was_asked || had_no_choice).map(|(name, _)| name);
+        };
         let is_rounded = |(name, shape): &(String, Vec<usize>)| {
             let is_kept =
                 in_f32 == FrozenInF32::Routers && layout.sensitive_tensors().any(|it| it.name == *name);

@@ -83,3 +83,4 @@
 | [TC4](tc4-a-faulty-machine-under-another-id.md) | A quarantined spot machine trains again under another id. |
 | [TC6](tc6-a-third-failed-checksum.md) | The third host to fail a checksum in one job got no probation, and marked no other job. |
 | [OP10](op10-an-interrupted-copy-stayed.md) | A prune never removed an interrupted copy of a later step. |
+| [G29](g29-a-mark-through-an-export.md) | A job that began from a marked export had no mark. |

@@ -55,3 +55,5 @@
 | [PU20, G32](pu20-g32-parts-of-routers-in-bf16.md) | `--dtype bf16` rounded parts of routers. |
 | [PU21](pu21-a-config-that-its-class-respells.md) | The PyTorch engine refused Gemma 4 as it is published. |
 | [OP12, G15](op12-g15-a-base-that-has-moved.md) | An export looked for its base in the old place. |
+| [TR3](tr3-two-roundings-to-the-nearest.md) | Freezing and an earlier job's export rounded a short tuning away. |
+| [G25, G27, G28](g25-g27-g28-three-caveats.md) | Adapters of a rounded base came without a warning, and two other caveats stay. |

@@ -19,3 +19,6 @@ Records now always have `inherited_load`, so a step of 0.2.0 is known as such, a
 expert on several hosts, `verify` reports the other digest as `not_recomputed`. That includes a wrong step of `79db17ff`, whose records look like those of `1e2aad9c`.
 Calling all such steps in doubt, whatever their release, would have been shorter, but `verify` could then never fail a model with a shared expert.
 The request keeps its field `split_layers` for as long as protocol 15 is spoken. The test is now `test_steps_whose_bounds_were_split_are_not_called_wrong_though_new_jobs_get_other_bits`.
+
+**A later attempt (G24).** We compared all that the two releases store. Records and manifests are alike, and a submission names only its server, whose hosts may have been older. But a job that follows a rule of protocol 15 or later in its result never ran on `1e2aad9c`, so its steps now get a verdict.
+The test is `only_a_rule_that_changes_the_result_shows_which_release_has_computed_it`. Most jobs have no such rule, and `a_step_of_79db17ff_is_in_no_doubt` is expected to fail.

@@ -143,6 +143,20 @@ fn a_failed_checksum_marks_the_jobs_of_its_host_whose_every_unit_is_then_checked
     wait_until("its return", || faulty_host(&workspace)["reason"].to_string().contains("computed twice"));
     UNIT_IS_WRONG_IN.store(41, Relaxed);
     assert!(first_cause(&train("third")).contains("quarantined"));
+
+    // The mark passes through exports, also of a job that began from one.
+    let inherited = json!([{ "host": format!("{FAULTY} of init.path"), "last_step_before": 0 }]);
+    for (from, to, wanted) in
+        [("sound", "a", &json!([])), ("marked", "b", &inherited), ("b", "c", &inherited)]
+    {
+        workspace.run(&format!("submit job.toml --dir pool --id {to} --set steps=1 --set init.path={from}"));
+        assert_eq!(&workspace.ask(&format!("export {to} {to}"))["suspect"], wanted);
+    }
+    let verified = workspace.try_run("verify c --dir pool");
+    assert!(
+        verified.status == Some(1) && format!("{verified:?}").contains("export that this job began from"),
+        "{verified:?}"
+    );
 }
 
 /// Known issue K11, for an error outside the products of integers. One unit in 64 is computed twice, so five errors are all caught once in a billion runs.

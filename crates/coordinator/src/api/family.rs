@@ -9,14 +9,16 @@ use std::collections::BTreeMap;
 use trimtab_checkpoint::JobId;
 
 use crate::state::JobEntry;
-use crate::{Marks, Submission};
+use crate::{Marks, Submission, SuspectSteps};
 
 type Jobs = BTreeMap<JobId, JobEntry>;
 
-/// The marks of the job `id`, with the hosts that its family has accused.
+/// The marks of the job `id`, with the hosts that its family has accused, and those that its initial weights name.
 pub(super) fn marks_of(jobs: &Jobs, id: &JobId) -> Marks {
     let submission = |id: &JobId| &jobs[id].record.submission;
     let mut marks = submission(id).marks.clone();
+    let of_base = submission(id).job.spec.base.iter().flat_map(|base| base.suspect_hosts());
+    marks.inherit(of_base.map(|host| SuspectSteps::of_initial_weights(&host)).collect());
     for (accuser, entry) in jobs.iter().filter(|(_, it)| !it.record.submission.marks.accused().is_empty()) {
         let (ours, theirs) = (descent(jobs, id), &entry.record.submission);
         if ours.last() == descent(jobs, accuser).last()

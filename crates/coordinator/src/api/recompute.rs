@@ -86,6 +86,7 @@ pub(super) async fn recompute(saved: &SavedStep) -> Answer {
     let digest = on_any_hosts(saved, request).await?;
     if digest != manifest.digest()
         && has_side_work(saved.job())
+        && !saved.job().spec.result_needs_protocol(WHOLE_BOUNDS_PROTOCOL)
         && may_have_split_bounds(saved, saved_step).await.map_err(|error| error.to_string())?
     {
         return Err(format!(
@@ -249,5 +250,13 @@ mod tests {
         assert!(!may_be_split(&todays).unwrap());
         assert!(may_be_split(br#"{"host_speed": {"a": 1.0, "b": 1.0}}"#).unwrap());
         assert!(!may_be_split(br#"{"host_speed": {"a": 1.0}}"#).unwrap());
+    }
+
+    /// A known issue. This is all that either release before 0.2.0 says of a step's hosts.
+    #[test]
+    #[should_panic(expected = "it is taken for a step of 1e2aad9c")]
+    fn a_step_of_79db17ff_is_in_no_doubt() {
+        let record = br#"{"host_speed": {"a": 1.0, "b": 1.0}}"#;
+        assert!(!may_be_split(record).unwrap(), "it is taken for a step of 1e2aad9c");
     }
 }

@@ -122,6 +122,19 @@ impl ModelLayout {
         tensors
     }
 
+    /// Those that `model.freeze` names, or all of them in a job that `has_adapters`.
+    pub fn frozen_weights(
+        &self,
+        config: &ModelConfig,
+        vocab: usize,
+        has_adapters: bool,
+    ) -> weights::TensorList {
+        let (mut tensors, patterns) =
+            (self.weights(config, vocab), config.freeze_patterns().unwrap_or_default());
+        tensors.retain(|(name, _)| has_adapters || patterns.iter().any(|it| it.matches(name)));
+        tensors
+    }
+
     /// The embedding, and the head unless that is tied.
     pub fn tables(&self) -> impl Iterator<Item = &Tensor> {
         self.dense_tensors().filter(|tensor| tensor.role == Role::Vocabulary)

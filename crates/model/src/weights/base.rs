@@ -30,6 +30,9 @@ const DEFAULT: &str = "default";
 const TOOL_USE: &str = "tool_use";
 const RAG: &str = "rag";
 const TEMPLATE: &str = "chat_template";
+/// In the `config.json` of an export, the hosts that helped compute its weights and were found faulty. Like every key that
+/// begins with an underscore, it is compared with nothing, and no export takes it over from its base.
+pub const SUSPECT_KEY: &str = "_trimtab_suspect_hosts";
 const CONTEXT: &str = "max_position_embeddings";
 pub(super) const EOS: &str = "eos_token_id";
 /// These describe the files of a folder, and not its model.
@@ -159,6 +162,22 @@ impl BaseModel {
     /// Whether it has stored anything of the tokenizer's post-processor or of side files. Earlier releases did not.
     pub fn has_side_files(&self) -> bool {
         self.side_files.is_some()
+    }
+
+    /// The faulty hosts that its `config.json` names.
+    pub fn suspect_hosts(&self) -> Vec<String> {
+        let hosts = self.config.as_ref().filter(|text| text.contains(SUSPECT_KEY));
+        let hosts = hosts.and_then(|_| keys(&self.config).remove(SUSPECT_KEY));
+        hosts.and_then(|it| serde_json::from_value(it).ok()).unwrap_or_default()
+    }
+
+    /// Whether it declares another type for its weights than bfloat16.
+    pub fn declares_finer_weights(&self) -> bool {
+        let config = keys(&self.config);
+        ["dtype", "torch_dtype"]
+            .iter()
+            .filter_map(|key| config.get(*key)?.as_str())
+            .any(|it| it != "bfloat16")
     }
 
     /// Whether it may lack something that earlier releases did not store.

@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 
 use crate::{Layout, ModelConfig, ModelLayout, Role};
 pub use adapter_folder::AdapterFolder;
-pub use base::{AdaptedFolder, BaseModel};
+pub use base::{AdaptedFolder, BaseModel, SUSPECT_KEY};
 pub use digest::TensorSum;
 pub use export::{
     ExportDtype, ExportFile, TOKENIZER_MODULE, config_json, generation_config_json, safetensors_header,

@@ -10,7 +10,8 @@ use trimtab_launcher::failure::{BadInput, Failure, Outcome};
 use trimtab_model::hugging_face::setting_that_a_reader_ignores;
 use trimtab_model::torch::Code;
 use trimtab_model::weights::{
-    ExportFile, ModelFolder, PROCESSOR_FILES, PROCESSOR_TEMPLATE_FILE, TOKENIZER_MODULE, side_files,
+    ExportFile, ModelFolder, PROCESSOR_FILES, PROCESSOR_TEMPLATE_FILE, SUSPECT_KEY, TOKENIZER_MODULE,
+    side_files,
 };
 use trimtab_pool::api::{ExportQuery, SuspectSteps};
 use trimtab_pool::{Client, ClientError};
@@ -69,10 +70,12 @@ pub async fn run(
         Ok(serde_json::from_slice(&fs::read(staged.path().join(file.name()))?)?)
     };
     let path = out.display().to_string();
-    let report = async |step, call: String| {
+    let suspects = async |step| {
         // A job that cannot be shown must not lock its weights in, so this is asked only once.
         let report = session.client.with_timeout(Duration::ZERO).report(&job.id).await;
-        let suspect = suspects_of(report.ok().and_then(|report| report.suspect), step, output);
+        suspects_of(report.ok().and_then(|report| report.suspect), step, output)
+    };
+    let report = |step, suspect, call: String| {
         output.result(
             &json!({"id": job.id, "step": step, "path": path, "suspect": suspect}),
             format_args!("step {step} of {} is in {path}; load it with {call}", job.name),
@@ -107,7 +110,11 @@ pub async fn run(
     if adapter {
         fetch(ExportFile::AdapterConfig).await?;
         staged.finish(ExportFile::AdapterConfig.name())?;
-        return report(step, format!("PeftModel.from_pretrained(base_model, {path:?})")).await;
+        return report(
+            step,
+            suspects(step).await,
+            format!("PeftModel.from_pretrained(base_model, {path:?})"),
+        );
     }
     match fetch(ExportFile::Config).await {
         // A damaged record must not lock the weights in.
@@ -140,7 +147,7 @@ pub async fn run(
             add_files_for(&read_json(ExportFile::TokenizerConfig)?, staged.path())?;
         }
     }
-    let config = read_json(ExportFile::Config)?;
+    let mut config = read_json(ExportFile::Config)?;
     if let Some(setting) = setting_that_a_reader_ignores(&config) {
         output.note(format_args!("warning: {setting}, so it computes another model from this folder"));
     }
@@ -159,8 +166,14 @@ pub async fn run(
             ));
         }
     }
+    let suspect = suspects(step).await;
+    // A job that starts from this folder inherits them.
+    if let Some(marks) = suspect.as_ref().filter(|marks| !marks.is_empty()) {
+        config[SUSPECT_KEY] = marks.iter().map(|mark| mark.host.as_str()).collect();
+        fs::write(staged.path().join(ExportFile::Config.name()), format!("{config:#}\n"))?;
+    }
     staged.finish(ExportFile::Config.name())?;
-    report(step, format!("{loader}.from_pretrained({path:?})")).await
+    report(step, suspect, format!("{loader}.from_pretrained({path:?})"))
 }
 
 /// Whether the file at `path` now has the base model's untrained tensors, or why it cannot. A lost folder must not lock the
