@@ -198,6 +198,21 @@ impl Rescues {
         self.under_way.insert(turn, rescue);
     }
 
+    /// Takes in that these `leavers` have `file`. Some may not have been listed yet when its copy began.
+    pub(crate) fn note_leavers(&mut self, file: &FileId, leavers: &[HostId]) {
+        let mut awaited = leavers.iter().flat_map(|it| self.awaited_by(it));
+        let Some(turn) = awaited.find_map(|(turn, it)| it.files.contains(file).then_some(*turn)) else {
+            return;
+        };
+        drop(awaited);
+        let rescue = self.under_way.get_mut(&turn).expect("it is under way");
+        for leaver in leavers {
+            if self.by_leaver.entry(leaver.clone()).or_default().insert(turn) {
+                rescue.leavers.push(leaver.clone());
+            }
+        }
+    }
+
     fn take(&mut self, turn: &Turn) -> Option<Rescue> {
         let rescue = self.under_way.remove(turn)?;
         rescue.hosts().for_each(|id| _ = self.by_leaver.get_mut(id).map(|it| it.remove(turn)));

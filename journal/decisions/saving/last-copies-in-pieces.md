@@ -15,6 +15,6 @@ Only the whole file has a hash. If that is wrong, the senders reread their copie
 
 **What failed.** At first a copy ended with its named holder, and the helper's good pieces were thrown away. The test with a damaged partner showed that. And a drain's copy, which a notice then joined, was still read whole from both holders, so a drain's last copies travel in pieces too.
 
-**Numbers.** Of seeds 10,000 to 10,999, 11 failed before, and none with the pieces and [four smaller fixes](../../bugs/saving/links-that-idled-or-sent-twice.md). The fixes were not measured one by one.
+**Numbers.** Of seeds 10,000 to 10,999, 11 failed before, and none with the pieces and [four smaller fixes](../../bugs/saving/links-that-idled-or-sent-twice.md). The fixes were not measured one by one. Four of the 2,000 fresh seeds from 200,000 on then failed, and one of those still does.
 
 **Cost.** A file of 240 KB takes about 15 requests in place of one. Only a target of protocol 18 reads in pieces, but it may do so from any holder.

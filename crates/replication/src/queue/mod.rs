@@ -291,6 +291,7 @@ impl<Work> RepairQueue<Work> {
     pub fn add(&mut self, repairs: Vec<Repair<Work>>, now: Instant) {
         for repair in repairs {
             if self.is_made_already(&repair) {
+                self.rescues.note_leavers(&repair.files[0], &repair.leavers);
                 continue;
             }
             let job = self.jobs.entry(repair.files[0].job.clone()).or_default();

@@ -62,6 +62,20 @@ fn nothing_takes_the_link_of_a_leaver_before_its_last_copies_have_gone() {
 }
 
 #[test]
+fn a_partner_that_is_listed_late_helps_before_it_sends_anything_less_urgent() {
+    let (mut queue, now) = (RepairQueue::default(), Instant::now());
+    let mut first = last_copies(0..1, ["a", "c"], Urgency::NewestStep);
+    first[0].leavers.truncate(1);
+    queue.add(first, now);
+    let begun = begin_all(&mut queue);
+    queue.add(last_copies(0..1, ["a", "c"], Urgency::NewestStep), now);
+    queue.add(last_copies(1..2, ["b", "c"], Urgency::KeptStep), now);
+    assert!(begin_all(&mut queue).is_empty());
+    let help = queue.begin_help(&"b".parse().unwrap(), Instant::now() + SECOND);
+    assert_eq!(help.map(|(file, _)| file).as_ref(), begun[0].repair.files.first());
+}
+
+#[test]
 fn a_last_copy_that_fails_during_an_inventory_keeps_its_place() {
     let mut queue = RepairQueue::default();
     queue.add(last_copies(0..1, ["a", "c"], Urgency::NewestStep), Instant::now());
