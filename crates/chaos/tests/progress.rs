@@ -9,6 +9,7 @@ use trimtab_chaos::rng::Rng;
 use trimtab_chaos::sim::{LONG_LINE_VARIANT, Scenario, Scripted, Simulator, Survivals};
 use trimtab_checkpoint::sabotage::TamperSite;
 use trimtab_coordinator::HostState;
+use trimtab_job::placement::{HostShape, Parallelism};
 
 const HOSTS: usize = 11;
 const STABLE_HOSTS: usize = 3;
@@ -26,9 +27,12 @@ struct Line<'a> {
     spares: usize,
     phase_ms_max: u64,
     keys: &'a [&'a str],
+    /// Whether its hosts have the least memory that gives it whole layers.
+    is_tight: bool,
 }
 
-const LINE: Line<'static> = Line { seed: 0, hosts: HOSTS, spares: 0, phase_ms_max: 1000, keys: &[] };
+const LINE: Line<'static> =
+    Line { seed: 0, hosts: HOSTS, spares: 0, phase_ms_max: 1000, keys: &[], is_tight: false };
 
 impl Line<'_> {
     /// Returns the records of the first `steps`, which have the digests of one host. Phases are short once the `script` has ended.
@@ -43,6 +47,9 @@ impl Line<'_> {
             Simulator::new().unwrap().run_script(self.seed, scenario, &keys, |cluster| {
                 cluster.answers_while_computing = true;
                 cluster.end_random_audits();
+                if self.is_tight && scenario.spot_hosts > 0 {
+                    self.take_spare_memory(cluster, &keys);
+                }
                 script(cluster);
                 cluster.weather.phase_ms_max = 10;
                 cluster
@@ -60,6 +67,20 @@ impl Line<'_> {
         let digests = |records: &[Step]| Vec::from_iter(records.iter().map(|it| it.digest.clone()));
         assert_eq!(digests(&records), digests(&oracle), "seed {}", self.seed);
         records
+    }
+
+    /// Whole layers still fit after the loss of a third of the hosts.
+    fn take_spare_memory(&self, cluster: &mut Scripted<'_>, keys: &[&str]) {
+        let (job, hosts) = (cluster.job_file(keys), Vec::from_iter(cluster.layout().hosts()));
+        let fits = |memory_bytes, count| {
+            let hosts =
+                HostShape::uniform(count, 1, 1).into_iter().map(|it| HostShape { memory_bytes, ..it });
+            Parallelism::choose(&job, &Vec::from_iter(hosts)).has_whole_layers()
+        };
+        let suffices = |&bytes: &u64| (2 * self.hosts / 3..=self.hosts).all(|count| fits(bytes, count));
+        cluster.memory_bytes = (64..).map(|mib| mib << 20).find(suffices).unwrap();
+        cluster.disrupt(&hosts, Disruption::Kill);
+        hosts.iter().for_each(|&host| cluster.revive(host));
     }
 }
 
@@ -335,7 +356,7 @@ fn churn(seed: u64, phase_ms_max: u64) {
     let layers = format!("model.layers={}", rng.pick(&[2, 2, 3]));
     // With Muon the first step takes two passes or more.
     let keys = [layers.as_str(), if seed % 4 == 3 { "optimizer.kind=adamw" } else { MUON }];
-    let (line, mut lost) = (Line { seed, hosts: 18, spares: 0, phase_ms_max, keys: &keys }, 0);
+    let (line, mut lost) = (Line { seed, hosts: 18, phase_ms_max, keys: &keys, ..LINE }, 0);
     let records = line.run(2, |cluster| {
         for _ in 0..20 {
             cluster.wait(phase_ms_max * PHASES_PER_PASS * rng.within(40..=60) / 100);
@@ -367,4 +388,172 @@ fn steps_are_saved_although_every_pass_has_a_change() {
 #[test]
 fn so_they_are_if_a_pass_takes_a_quarter_of_an_hour() {
     churn(0, 16_000);
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    Kill,
+    /// Of several hosts, with a notice that is time enough to hand in.
+    Burst,
+    /// Of several hosts, each with a notice of its own length, which may be too short or none.
+    RaggedBurst,
+    /// To the head's only replica, and long enough for the job.
+    LongNotice,
+    ServerPause,
+    /// A host's open connections carry nothing for longer than a link's timeout, although new ones work.
+    Starvation,
+}
+
+/// Strikes a line again and again, and adds up what that may cost.
+struct Storm {
+    rng: Rng,
+    phase_ms_max: u64,
+    layers: u64,
+    is_tight: bool,
+    /// When the pass in progress began, and how many hosts it has lost.
+    pass: (f64, usize),
+    microbatches_lost: u64,
+    /// Those in the sums that leavers have passed on.
+    handed_in: u64,
+    story: Vec<String>,
+}
+
+impl Storm {
+    /// At most so many hosts, which the pass can outlive.
+    fn choose_victims(&mut self, cluster: &Scripted<'_>, most: usize) -> Vec<Node> {
+        let began_s = cluster.now_s() - cluster.pass_age_ms() as f64 / 1e3;
+        if began_s > self.pass.0 + 0.01 {
+            self.pass = (began_s, 0);
+        }
+        let mut victims = self.rng.shuffled(replicas(cluster));
+        let fewest = victims.iter().map(|&host| cluster.fewest_replicas(host)).min().unwrap_or(1);
+        let spare = (fewest - 1).min(cluster.layout().host_count / 4).saturating_sub(self.pass.1);
+        victims.truncate(most.min(spare));
+        self.pass.1 += victims.len();
+        victims
+    }
+
+    fn strike(&mut self, cluster: &mut Scripted<'_>, change: Change) {
+        let victims = match change {
+            Change::Kill => self.choose_victims(cluster, 1),
+            Change::Burst | Change::RaggedBurst => self.choose_victims(cluster, 4),
+            _ => Vec::new(),
+        };
+        self.story.push(format!("{:.0} s: {change:?} {victims:?}", cluster.now_s()));
+        // So early the step may begin again. That loses no more than is in flight, but its record counts all of it.
+        let routed: u64 = cluster.layout().hosts().map(|host| count(cluster, host, Phase::Counts)).sum();
+        if !victims.is_empty() && routed <= self.layers * IN_FLIGHT {
+            self.microbatches_lost += MICROBATCHES;
+        }
+        let ample_ms = 10 * self.phase_ms_max;
+        match change {
+            Change::Kill => {}
+            Change::Burst | Change::RaggedBurst => {
+                for &host in &victims {
+                    let notice_ms = self.rng.pick(&[0, ample_ms / 10, ample_ms / 3, ample_ms]);
+                    cluster
+                        .take_back(host, if matches!(change, Change::Burst) { ample_ms } else { notice_ms });
+                }
+                cluster.wait(ample_ms);
+            }
+            Change::LongNotice => {
+                let is_needed =
+                    |&host: &Node| cluster.fewest_replicas(host) == 1 && !cluster.has_exited(host);
+                if let Some(host) = cluster.spot_hosts().find(is_needed) {
+                    cluster.take_back(host, 10_000 * self.phase_ms_max);
+                    // It may be spared after all, if the cuts have moved.
+                    self.microbatches_lost += IN_FLIGHT;
+                }
+            }
+            Change::Starvation => {
+                let hosts = self.rng.shuffled(cluster.layout().hosts());
+                let links = Vec::from_iter(hosts[1..4].iter().map(|&other| (hosts[0], other)));
+                let for_ms = self.rng.within(7000..=15_000);
+                cluster.starve(&links, for_ms);
+                cluster.wait(for_ms);
+                // One end may be set aside for its slow link, and is then like a host that is lost.
+                let most = hosts[..4].iter().map(|&host| count(cluster, host, Phase::Counts)).max();
+                self.microbatches_lost += most.unwrap() + IN_FLIGHT + std::mem::take(&mut self.handed_in);
+                self.pass.1 += 1;
+            }
+            Change::ServerPause => {
+                let server = cluster.leader();
+                cluster.disrupt(&[server], Disruption::Freeze);
+                cluster.wait(self.rng.within(2000..=8000));
+                cluster.revive(server);
+            }
+        }
+        self.handed_in += victims.iter().map(|&host| count(cluster, host, Phase::Counts)).sum::<u64>();
+        if !victims.is_empty() {
+            let losses = if matches!(change, Change::RaggedBurst) { victims.len() as u64 } else { 1 };
+            self.microbatches_lost += losses * IN_FLIGHT;
+            // Heirs may be among the victims, or have no room.
+            if !matches!(change, Change::Burst) || self.is_tight {
+                self.microbatches_lost += std::mem::take(&mut self.handed_in);
+            }
+        }
+        let gone = cluster.spot_hosts().filter(|&host| victims.contains(&host) || cluster.has_exited(host));
+        Vec::from_iter(gone).into_iter().for_each(|host| replace(cluster, host));
+    }
+}
+
+/// A random line, which may be deep, tight or take 1,000 s for a pass, has a random change in every pass until two steps are saved.
+fn storm(seed: u64) {
+    let mut rng = Rng::new(seed, "storm");
+    let (layers, hosts) = if seed % 8 == 1 { (8, 36) } else { rng.pick(&[(2, 14), (2, 18), (3, 18)]) };
+    let phase_ms_max = if seed % 16 == 2 { 17_000 } else { rng.pick(&[200, 500, 1000]) };
+    let (depth, is_tight) = (format!("model.layers={layers}"), seed % 8 == 3);
+    let mut keys = vec![depth.as_str(), rng.pick(&[MUON, "optimizer.kind=adamw"])];
+    if is_tight {
+        keys.extend([
+            "model.experts=12",
+            "model.expert_width=2048",
+            "save.keep_every=0",
+            "save.rollback_share=0",
+        ]);
+    }
+    let mut storm = Storm {
+        rng,
+        phase_ms_max,
+        layers,
+        is_tight,
+        pass: (0.0, 0),
+        microbatches_lost: 0,
+        handed_in: 0,
+        story: Vec::new(),
+    };
+    let records = Line { seed, hosts, phase_ms_max, keys: &keys, is_tight, ..LINE }.run(2, |cluster| {
+        use Change::*;
+        for _ in 0..30 {
+            cluster.wait(phase_ms_max * PHASES_PER_PASS * storm.rng.within(10..=60) / 100);
+            if cluster.committed_step() >= Some(2) {
+                return;
+            }
+            let change =
+                storm.rng.pick(&[Kill, Kill, Burst, RaggedBurst, LongNotice, ServerPause, Starvation]);
+            storm.strike(cluster, change);
+        }
+        panic!(
+            "seed {seed}: the job has only saved step {:?} after {:?}",
+            cluster.committed_step(),
+            storm.story
+        );
+    });
+    let (again, lost) = (records.iter().map(recomputed).sum::<u64>(), storm.microbatches_lost);
+    println!("seed {seed}: {again} of {lost}");
+    assert!(
+        again <= lost,
+        "seed {seed}: {again} microbatches ran again, and {lost} were lost in {:?}",
+        storm.story
+    );
+}
+
+/// `TRIMTAB_STORMS=1000..3000` runs others.
+#[test]
+fn steps_are_saved_in_any_storm_and_no_more_runs_again_than_the_leavers_had() {
+    let seeds = std::env::var("TRIMTAB_STORMS").unwrap_or("0..8".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| storm(seed)).is_err();
+    let seeds = first.parse().unwrap()..end.parse().unwrap();
+    assert_eq!(seeds.par_bridge().filter(fails).collect::<Vec<u64>>(), Vec::<u64>::new());
 }
