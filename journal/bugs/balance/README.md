@@ -28,3 +28,4 @@
 | [Megatron's padding](padding-in-megatrons-capacity.md) | Padding pushed real tokens out of Megatron's capacity. |
 | [Stock checkpoints](stock-checkpoints-of-other-trainers.md) | A steered model of another trainer cannot load a stock checkpoint (open). |
 | [RP3, G55](rp3-g55-a-full-replica-and-whole-visits.md) | On whole layers, hosts passed 1.3 times the mean load with no fault. |
+| [G56](g56-each-generation-forgot-the-drops.md) | A pipeline that restarted every few steps was uneven. |

@@ -14,4 +14,4 @@ We did not make the planner refuse pipelines to jobs that may drop, since some o
 
 **Cost.** Each move sends the weights once more, and cuts that make up for earlier steps are slower and may move in every step. Jobs that drop nothing are as before.
 
-**What remains.** A stage grows only as far as the hosts' memory allows, or by 15%. If that is too little, the job goes on unevenly, which is a known issue. A generation's first step has no counts yet, so a job that restarts every few steps is uneven too.
+**What remains.** A stage grows only as far as the hosts' memory allows, or by 15%. If that is too little, the job goes on unevenly, which is a known issue. A job that restarted every few steps was uneven too, [until generations passed their counts on](g56-each-generation-forgot-the-drops.md).

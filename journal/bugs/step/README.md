@@ -27,3 +27,4 @@
 | [MA3](ma3-neighbours-held-whole-layers.md) | Twelve neighbouring machines were all the replicas of two layers. |
 | [TK1](tk1-a-skipped-step-kept-its-shares.md) | With tight memory and `save.every` above 1, whole layers deadlocked. |
 | [TK2](tk2-a-stripe-that-counted-twice.md) | A wrong step was saved, in which a leaver's stripe counted twice. |
+| [Storms](what-the-storms-found.md) | A complete pass can wait for a sample on a failed link, and a notice can be used up in vain (open). |

@@ -2,6 +2,8 @@
 //!
 //! Spill cannot move work from one layer to another, so a pipeline's cuts follow these shares.
 
+use serde::{Deserialize, Serialize};
+
 /// The least weight of the newest step. Drops swing from step to step, and cuts that chased them would be wrong more often.
 const SMOOTHING: f64 = 0.1;
 /// Its weight while the cuts lag, as they do when a router collapses.
@@ -11,8 +13,8 @@ const LAGGING_EXCESS_MIN: f64 = 0.25;
 /// Layers count as equal while each keeps this part of what any other does.
 const EQUAL_MIN: f64 = 0.98;
 
-/// What each layer has kept in the recent steps of a generation.
-#[derive(Clone)]
+/// What each layer has kept in recent steps.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct KeptShares {
     by_layer: Vec<f64>,
     steps: f64,

@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use trimtab_job::placement::KeptShares;
 
 pub(crate) use carried::Carried;
 pub(crate) use delivery::deliver;
@@ -72,6 +73,8 @@ struct Kept {
     owed_samples: Arc<OwedSamples>,
     /// With whole layers, the rows above its load limit that the host has yet to make up for.
     excess_rows: f64,
+    /// What the layers have kept of their assignments, up to this host's last step.
+    kept_shares: Option<KeptShares>,
     /// Whether this host has seen a sign of wrong arithmetic, on any host, since the last generation began.
     has_doubts: bool,
     /// How often the job's work has been discarded for such signs. A host that was away then has a lower count.
@@ -126,6 +129,7 @@ impl Lots {
         let Kept { has_doubts, discards, step_begun, .. } = *earlier.0.lock();
         let mut kept = self.0.lock();
         (kept.has_doubts, kept.discards, kept.step_begun) = (has_doubts, discards, step_begun);
+        kept.kept_shares.clone_from(&earlier.0.lock().kept_shares);
         drop(kept);
         self
     }
@@ -186,6 +190,14 @@ impl Lots {
 
     pub(crate) fn excess_rows(&self) -> f64 {
         self.0.lock().excess_rows
+    }
+
+    pub(crate) fn kept_shares(&self) -> Option<KeptShares> {
+        self.0.lock().kept_shares.clone()
+    }
+
+    pub(crate) fn note_kept_shares(&self, kept_shares: &KeptShares) {
+        self.0.lock().kept_shares = Some(kept_shares.clone());
     }
 
     pub(crate) fn note_excess_rows(&self, rows: f64) {

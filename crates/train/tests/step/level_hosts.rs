@@ -53,6 +53,30 @@ async fn the_cuts_follow_layers_that_drop_unequal_shares() {
 }
 
 #[tokio::test]
+async fn so_they_do_if_every_step_has_a_generation_of_its_own() {
+    let keys = format!(
+        "{SMALL} steps=100 model.layers=4 model.expert_width=200 model.experts=32 parallelism.pipeline_stages=4 \
+         parallelism.expert_parallel_size=4 balance.controller=none model.gate=sigmoid model.router_projection=false"
+    );
+    let fixture = Fixture::new(&Vec::from_iter(keys.split_whitespace()));
+    let placement = Placement::fresh(&fixture.job, HostShape::uniform(4, 3, 1));
+    let (lots, mut saved, mut totals) = ([(); 4].map(|()| Lots::default()), None, [0; 4]);
+    for generation in 0..100 {
+        let mut cluster = fixture.start_with(placement.clone(), 0, saved.as_ref()).await;
+        let hosts = cluster.trainers.iter_mut().zip(&lots);
+        try_join_all(hosts.map(|(it, lots)| it.keep_lots(lots.clone(), OpenLot::default(), generation)))
+            .await
+            .unwrap();
+        for LayerRecord { host_load, .. } in &saved.insert(cluster.step().await.unwrap()).record.layers {
+            totals.iter_mut().zip(host_load.values()).for_each(|(total, rows)| *total += rows);
+        }
+    }
+    let mean = totals.iter().sum::<u64>() as f64 / 4.0;
+    assert!(totals.iter().all(|&rows| rows as f64 <= 1.3 * mean), "{totals:?}");
+    assert_eq!(saved.unwrap().digest(), fixture.last_step(1).await.digest());
+}
+
+#[tokio::test]
 async fn the_hosts_of_a_wide_stage_take_turns_at_a_popular_expert() {
     // A host's share is just over two expert chunks, so spill alone may leave it three.
     let keys = "steps=10 seed=5 tokens_per_step=396 model.seq_len=11 model.hidden=8 model.expert_width=1500 \
