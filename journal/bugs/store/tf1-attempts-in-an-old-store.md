@@ -12,7 +12,7 @@ Two faults were new. A pool answered nothing if no present majority shared a rev
 A term could also confirm a later attempt in its ballot, below the numbers with which a stand-in on another store had asked for its own (TF10). The model has only one term at a time, and missed that. Now only a ballot's first number is confirmed, so a failed write costs one more round.
 
 **Open.** A stand-in that got its ballot, and then wrote to one disk, can still outrank what the first term confirms afterwards, since disks enforce no promise. That is by reading, and has no test.
- That head may be an attempt (TF2), if the server died before its next one; `one_host_of_two_shows_no_order_that_the_other_had_no_room_for` covers only the other case. Two histories look alike there, and to show nothing locks every user out for the loss of one host. While the record of a refused deletion waits to be replaced, its job answers 404 (TF9b). A revocation that got 503 still counts if it turns up (TF3), which we kept as the safer error.
+TF2 and TF9b have [a later fix](tf2-tf9b-the-head-passes-for-confirmed.md). A revocation that got 503 still counts if it turns up (TF3), which we kept as the safer error.
 
 **Tests.** `a_cancel_that_only_spot_hosts_took_undoes_no_later_resume` and `nor_does_a_deletion_that_followed_it` now also bring the first store back. `a_pool_answers_although_only_an_absent_host_shares_a_revision_with_another` is new. TF7 and TF8 have no test of their own.
 

@@ -254,3 +254,83 @@ fn one_host_of_two_shows_no_order_that_the_other_had_no_room_for() {
         assert!(shown.is_none() || cluster.ask(LIMIT_MS, max_hosts) == shown, "the limit has gone back");
     });
 }
+
+/// The server dies before it has found out that its revision failed.
+#[test]
+fn no_order_is_shown_that_was_on_its_way_to_a_full_disk_when_the_server_died() {
+    for (host_count, full) in [(2, 1..2), (3, 1..3)] {
+        run_on(host_count, 2, &[], |cluster| {
+            let revisions =
+                |it: &Scripted<'_>| it.files(0).into_keys().filter(|it| it.starts_with("_pool.")).max();
+            assert!(order(cluster, "job", DesiredState::Pause));
+            cluster.wait(WATCH_MS);
+            if host_count == 3 {
+                // Only the host that will be away shares the last confirmed revision with host 0.
+                cluster.set_full(2, true);
+                assert!(cluster.ask(LIMIT_MS, |leader| set_max_hosts(leader, 1)).is_some());
+                cluster.wait(WATCH_MS);
+            }
+            full.for_each(|host| cluster.set_full(host, true));
+            cluster.hang_disk(1, 1000);
+            let before = revisions(cluster);
+            cluster.begin_request(|leader| set_max_hosts(leader, 2));
+            cluster.poll_until("host 0 has the attempt", 1, |it| revisions(it) > before);
+            cluster.give_up_request();
+            cluster.wait(100);
+            restart_all_but(cluster, &[1]);
+            assert_ne!(cluster.ask(LIMIT_MS, max_hosts), Some(Some(2)), "one disk of {host_count} has that");
+        });
+    }
+}
+
+#[test]
+fn a_refused_deletion_hides_no_job_while_the_order_that_followed_is_out_of_sight() {
+    let mut scenario = Scenario { hosts_wanted: 2, spot_hosts: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 7, racks: 7, copies: 2, ..scenario.layout };
+    scenario.weather.phase_ms_max = 150;
+    SIMULATOR.run_script(0, &scenario, &[], |cluster| {
+        await_shown(cluster, 3);
+        assert!(submit(cluster, "other", &["hosts=64", "min_hosts=64"]));
+        assert!(order(cluster, "job", DesiredState::Pause));
+        cluster.wait(WATCH_MS);
+        (0..5).for_each(|host| cluster.set_full(host, true));
+        assert!(!order(cluster, "other", DesiredState::Delete));
+        let with_the_attempt = store(cluster);
+        crash(cluster, Files::new());
+        (0..5).for_each(|host| cluster.set_full(host, false));
+        start_all_but(cluster, &[5, 6]);
+        assert!(order(cluster, "other", DesiredState::Run));
+        let away = holders(cluster, |file| file.job == id("other") && file.step == 2);
+        crash(cluster, with_the_attempt);
+        start_all_but(cluster, &away);
+        assert_eq!(state(cluster, "job"), Ok(JobState::Paused));
+        assert!(status(cluster, "other").is_none(), "there is an answer without {away:?}");
+        bring_back(cluster);
+        assert_eq!(status(cluster, "other").unwrap().unwrap().submission.desired_state, DesiredState::Run);
+    });
+}
+
+/// A step that no witness had room for is shown because the next leader would find it on the holders of its manifest.
+#[test]
+fn no_step_of_a_run_moves_off_a_full_disk_while_no_revision_can_list_it() {
+    let mut scenario = Scenario { hosts_wanted: 2, spot_hosts: 2, ..Scenario::clean(0) };
+    scenario.layout = Layout { host_count: 5, racks: 5, copies: 2, ..scenario.layout };
+    scenario.weather.phase_ms_max = 150;
+    SIMULATOR.run_script(0, &scenario, &["save.keep_every=0"], |cluster| {
+        let shown = await_shown(cluster, 3).step;
+        let kept = store(cluster);
+        crash(cluster, kept);
+        let [_, full] = manifest_holders(cluster, shown)[..] else { panic!("there are two copies") };
+        [full, 2].into_iter().for_each(|host| cluster.set_full(host, true));
+        let files = |it: &Scripted<'_>| {
+            let all = it.files(full).into_keys().filter_map(|name| FileId::parse(&name));
+            Vec::from_iter(
+                all.filter(|it| it.step == shown && matches!(it.kind, Kind::Shard | Kind::Manifest)),
+            )
+        };
+        let before = files(cluster);
+        start_all_but(cluster, &[]);
+        cluster.wait(WATCH_MS);
+        assert_eq!(files(cluster), before);
+    });
+}

@@ -91,3 +91,26 @@ fn a_pool_with_one_of_two_voters_answers_after_a_pause_of_all_its_machines() {
         assert!(status(cluster, "job").is_some(), "the status is withheld");
     });
 }
+
+/// The numbers of the restored pool soon overtake those that it has lost.
+#[test]
+#[should_panic(expected = "the revision is accepted")]
+fn a_revision_from_after_a_snapshot_is_refused_however_many_follow_its_restore() {
+    run_on(3, 2, &[], |cluster| {
+        let set_limit = |it: &mut Scripted<'_>, hosts| {
+            let set = move |leader: Leader| async move {
+                attempts::set_max_hosts(leader.clone(), hosts).await.map(|()| leader.revision())
+            };
+            it.ask(LIMIT_MS, set).unwrap()
+        };
+        assert!(order(cluster, "job", DesiredState::Pause));
+        let (disks, backup) = (Vec::from_iter((0..3).map(|host| cluster.files(host))), store(cluster));
+        let seen = set_limit(cluster, 1);
+        crash(cluster, backup);
+        disks.into_iter().enumerate().for_each(|(host, files)| cluster.replace_files(host, files));
+        start_all_but(cluster, &[]);
+        (2..20).for_each(|hosts| _ = set_limit(cluster, hosts));
+        let check = move |leader: Leader| async move { Ok(leader.check_has_revision(seen).is_err()) };
+        assert_eq!(cluster.ask(LIMIT_MS, check), Some(true), "the revision is accepted");
+    });
+}

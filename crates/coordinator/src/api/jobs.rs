@@ -9,6 +9,11 @@ use crate::error::LeaderError;
 use crate::record::{DesiredState, JobRecord, Submission};
 use crate::state::{Copies, JobEntry};
 
+/// Whether the deletion of this job may be a mere attempt.
+fn may_be_undone(deleted: &JobEntry) -> bool {
+    deleted.live.is_unwitnessed || !deleted.live.is_current
+}
+
 impl Leader {
     fn shows(&self, view: &JobView) -> bool {
         self.shows_deleted_jobs || !view.submission.desired_state.is_deleted()
@@ -85,7 +90,7 @@ impl Leader {
     /// because they prove only a lower bound and the client may already have seen a later step.
     pub fn status(&self, id: &JobId) -> Result<JobView, LeaderError> {
         let view = self.job(id).or_else(|unknown| {
-            if self.term.state().jobs.get(id).is_some_and(|deleted| deleted.live.is_unwitnessed) {
+            if self.term.state().jobs.get(id).is_some_and(may_be_undone) {
                 return Err(too_few_disks());
             }
             self.check_no_job_is_hidden().and(self.check_not_lost(id.as_str())).and(Err(unknown))
@@ -115,7 +120,7 @@ impl Leader {
     pub fn unconfirmed_deletions(&self) -> Vec<(String, Submission)> {
         let state = self.term.state();
         let unconfirmed = state.jobs.iter().filter(|(_, it)| {
-            it.live.is_unwitnessed && it.record.submission.desired_state == DesiredState::Delete
+            may_be_undone(it) && it.record.submission.desired_state == DesiredState::Delete
         });
         unconfirmed.map(|(id, it)| (state.shown_id(id), it.record.submission.clone())).collect()
     }

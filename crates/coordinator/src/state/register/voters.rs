@@ -133,21 +133,10 @@ impl State {
         }
     }
 
-    /// Whether these `holders` show that `revision` was confirmed. One of two voters can confirm nothing while the other is away,
-    /// so there it is enough that the other was sent it.
-    pub fn shows_confirmed(
-        &self,
-        revision: &Revision,
-        holders: &BTreeSet<&HostId>,
-        heard: impl Fn(&HostId) -> bool,
-    ) -> bool {
-        let is_confirmed_by = |voters: &Voters| {
-            let may_have_it =
-                |id: &HostId| voters.0.len() == 2 && !heard(id) && revision.present.contains(id);
-            voters.is_majority(|id| holders.contains(id) || may_have_it(id))
-        };
+    /// Whether these `holders` show that `revision` was confirmed.
+    pub fn shows_confirmed(&self, revision: &Revision, holders: &BTreeSet<&HostId>) -> bool {
         let mut sets = revision.voters().into_iter().filter_map(|it| it.among(|id| self.is_stable(id)));
-        revision.rank().can_be_confirmed() && sets.all(|voters| is_confirmed_by(&voters))
+        revision.rank().can_be_confirmed() && sets.all(|voters| voters.is_majority(|id| holders.contains(id)))
     }
 
     /// The voters that do not follow this leader, if they could be following another.

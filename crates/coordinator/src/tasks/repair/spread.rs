@@ -7,6 +7,7 @@
 //!   until the next pass.
 //! - Nor is one sent while somebody reads the job, unless the job lacks the room. A reader then looks for its state again.
 //! - A generation counts on some holders of the files that it began with. Those keep their copies while it runs.
+//! - A step that no revision lists may have been shown because of where it lies. It stays there until this term confirms a revision.
 //! - The names that forks give to one content move together, and stay links.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -80,12 +81,18 @@ impl Spread {
                     && manifest.kept.last().is_none_or(|kept| kept.step < wanted.file.step)
             };
             let lasting = needs.wanted.iter().filter(|it| !is_passing(it)).map(|it| it.file);
+            let may_be_unlisted = {
+                let register = &term.state().register;
+                !register.has_published()
+                    && register.confirmed().is_none_or(|it| it.running.contains_key(&files.id))
+            };
             // A new leader asks the first holders for the newest manifest, and the submission is small.
             let may_go = |file: &&FileId| {
                 let is_misplaced = |holders: &[usize]| {
                     holders.len() > copies || disks.has_a_spare_copy_on_a_crowded_disk(holders, copies)
                 };
-                !closed.contains(file)
+                !may_be_unlisted
+                    && !closed.contains(file)
                     && file.kind != Kind::Submission
                     && (file.kind != Kind::Manifest || file.step < manifest.step)
                     && is_misplaced(&inventory.lasting_holders(file))
