@@ -13,11 +13,12 @@ use parking_lot::Mutex;
 use trimtab_checkpoint::JobId;
 use trimtab_checkpoint::files::{FileId, Kind};
 use trimtab_checkpoint::saved::Manifest;
+use trimtab_coordinator::Marks;
 
 use crate::findings::Findings;
 use crate::index::{Index, IndexName, check_is_readable};
 use crate::lineage::Lineage;
-use crate::objects::{FILES, INDICES, LEASES, PENDING, PRUNED, file_in, folder_of};
+use crate::objects::{CONTRIBUTORS, FILES, INDICES, LEASES, PENDING, PRUNED, file_in, folder_of};
 use crate::{Archive, ArchiveError, legacy};
 
 /// One listing of a job's folder.
@@ -41,6 +42,10 @@ pub(crate) struct Catalog {
     pub has_removals: bool,
     /// The [leases](crate::lease) of restores, and when each was renewed.
     pub leases: BTreeMap<Path, SystemTime>,
+    /// The lists of [contributors](crate::contributors) that prunes have kept.
+    pub contributors: Vec<Path>,
+    /// The marks that follow from those, once they have been read.
+    pub marks_of_pruned: Mutex<BTreeMap<Lineage, Marks>>,
     /// The [findings](crate::findings) of each pool, once they have been read.
     pub findings: Mutex<BTreeMap<String, Findings>>,
 }
@@ -120,6 +125,7 @@ impl Archive {
                         catalog.add_copy(name, path, object.last_modified.into());
                     }
                 }
+                ([CONTRIBUTORS, _], _) => catalog.contributors.push(path),
                 ([LEASES, _], _) => drop(catalog.leases.insert(path, object.last_modified.into())),
                 ([legacy::REMOVALS, _], _) => catalog.has_removals = true,
                 ([_], _) => legacy::enter(self, path, object.last_modified.into(), &mut catalog).await?,

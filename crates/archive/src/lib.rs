@@ -3,7 +3,9 @@
 //! ```text
 //! .trimtab-archive/format-2                  the marker, which a bare mount point lacks
 //! .findings-POOL/HOST.COUNT                  that pool has found that host faulty so often
+//! .findings-POOL/HOST.by-ACCUSER             a job of that pool has accused it, which counts in that job's family
 //! JOB/claim                                  keeps servers of 14289529 out
+//! JOB/contributors/LINEAGE.HASH              the hosts of a pool whose last index was pruned
 //! JOB/leases/X                               asks prunes to leave the job alone while it is restored
 //! JOB/files/NAME                             shards, manifests and history, under the names that they have on the hosts
 //! JOB/indices/STEP.SERIAL.LINEAGE.HASH.json  an index: a submission, the manifest of that step, and the pool that wrote it
@@ -22,6 +24,7 @@
 
 mod catalog;
 mod check;
+mod contributors;
 mod findings;
 mod folder;
 mod history;

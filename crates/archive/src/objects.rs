@@ -16,6 +16,7 @@ use trimtab_checkpoint::saved::Manifest;
 
 use crate::{ArchiveError, Turn, folder, if_intact, legacy};
 
+pub(crate) const CONTRIBUTORS: &str = "contributors";
 pub(crate) const FILES: &str = "files";
 pub(crate) const INDICES: &str = "indices";
 pub(crate) const LEASES: &str = "leases";

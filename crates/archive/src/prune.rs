@@ -31,8 +31,10 @@ use utoipa::ToSchema;
 
 use crate::catalog::{Catalog, Entry};
 use crate::check::ReadRate;
+use crate::contributors::Contributors;
 use crate::index::{IndexName, Origin};
 use crate::lease::LEASE_LASTS;
+use crate::lineage::Lineage;
 use crate::objects::{FILES, INDICES, PENDING, PRUNED, file_path, folder_of};
 use crate::{Archive, ArchiveError, folder, if_intact, legacy};
 
@@ -92,6 +94,8 @@ struct Reach {
     steps: BTreeSet<u64>,
     /// The manifests whose shards are all among the `files`.
     whole: BTreeSet<FileId>,
+    /// Those of each index that is the last of a pool's own.
+    contributors: Vec<(Lineage, Contributors)>,
 }
 
 impl Archive {
@@ -197,6 +201,9 @@ impl Pruner<'_> {
         if dry_run {
             return Ok(report);
         }
+        for (lineage, contributors) in &going.contributors {
+            self.archive.keep_contributors(self.id, *lineage, contributors).await?;
+        }
         for name in &going.indices {
             self.remove_index(*name, &catalog.indices[name]).await?;
         }
@@ -262,7 +269,7 @@ impl Pruner<'_> {
     async fn sort_indices(&mut self, catalog: &Catalog) -> Result<(Reach, Reach), ArchiveError> {
         let (mut staying, mut going) = (Reach::default(), Reach::default());
         for lineage in catalog.lineages() {
-            let mut given = Given::default();
+            let (mut given, mut branches) = (Given::default(), BTreeSet::new());
             for step in catalog.steps(lineage) {
                 for entry in self.archive.entries(catalog, lineage, step).await? {
                     self.read_states(&entry).await?;
@@ -277,7 +284,14 @@ impl Pruner<'_> {
                     );
                     let ends_a_branch = given.ends_a_branch(self.archive, &entry).await?;
                     let is_needed = given.add(&entry, ends_a_branch, lasting);
-                    self.extend(if is_needed { &mut staying } else { &mut going }, &entry, catalog);
+                    let reach = if is_needed { &mut staying } else { &mut going };
+                    self.extend(reach, &entry, catalog);
+                    let came_with =
+                        entry.index.submission.initial_step.as_ref().map(|it| it.manifest.clone());
+                    let is_last = |it: &Contributors| branches.insert((it.pool.clone(), came_with));
+                    reach
+                        .contributors
+                        .extend(Contributors::of(&entry).filter(is_last).map(|it| (lineage, it)));
                 }
             }
         }

@@ -138,6 +138,33 @@ async fn a_finding_after_a_prune_marks_a_job_that_another_pool_has_archived_agai
 }
 
 #[tokio::test]
+async fn the_findings_and_accusations_of_a_pool_mark_a_job_after_its_last_index_is_pruned() {
+    for is_accusation in [false, true] {
+        let mut scene = Scene::new(Archive::on("memory", InMemory::new())).await;
+        let frozen = scene.frozen_shard("first");
+        let mut ours = Manifest::from_file(&scene.manifest(5, &frozen, &[])).unwrap();
+        ours.contributors.insert("h1".parse().unwrap(), Contribution { after_step: 0, times_quarantined: 0 });
+        let ours = ours.to_file(scene.id.clone(), 1);
+        scene.pool = Some("first".into());
+        scene.add(&[&frozen, &ours], &[]).await;
+        // An index that names no pool is taken to go on from any other.
+        scene.pool = None;
+        scene.add(&[&scene.manifest(7, &frozen, &[])], &[]).await;
+        scene.prune(1).await;
+        assert!(!scene.has(&ours).await);
+
+        let accuser = trimtab_coordinator::Family::of(&scene.submission).accusers().next().unwrap();
+        let what = if is_accusation { format!("by-{accuser}") } else { "1".into() };
+        for (name, is_marked) in [("h2.1", false), ("h1.by-another", false), (&format!("h1.{what}"), true)] {
+            scene.archive.objects.put(&format!(".findings-first/{name}").into(), "".into()).await.unwrap();
+            let catalog = scene.archive.catalog(&scene.id).await.unwrap();
+            let entries = scene.archive.entries(&catalog, Lineage::default(), 7).await.unwrap();
+            assert_eq!(!entries[0].index.submission.marks.is_empty(), is_marked, "{name}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn frozen_weights_stay_while_the_manifest_of_a_later_kept_step_is_lost() {
     for is_kept in [false, true] {
         let scene = Scene::new(Archive::on("memory", InMemory::new())).await;

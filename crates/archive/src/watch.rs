@@ -16,7 +16,7 @@ use trimtab_coordinator::{DesiredState, JobState, JobView, Leader, Role};
 use crate::check::ReadRate;
 use crate::newest::{is_copy_due, trained_for};
 use crate::update::Written;
-use crate::{ArchiveError, Archiver, Turn};
+use crate::{ArchiveError, Archiver, Turn, findings};
 
 const PASS_EVERY: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
@@ -76,11 +76,11 @@ impl Archiver {
 
     /// The pool may have no job left whose update would do so.
     async fn keep_publishing(&self, role: &watch::Receiver<Role>) {
-        let mut published = BTreeMap::new();
+        let mut published = findings::Findings::default();
         loop {
             tokio::time::sleep(PASS_EVERY).await;
             let Role::Leading(leader) = role.borrow().clone() else { continue };
-            let faulty_hosts = leader.findings();
+            let faulty_hosts = findings::Findings::of(&leader);
             if faulty_hosts == published {
                 continue;
             }

@@ -12,7 +12,7 @@
 //! | Module | Contents |
 //! |---|---|
 //! | `error`, `cause` | Why a request fails, and how such words are kept short. |
-//! | `marks`, `newcomers` | Which steps a faulty host may have spoiled, and who has joined a job since its saved step. |
+//! | `marks`, `family`, `newcomers` | Which steps a faulty host may have spoiled, which jobs share them, and who has joined a job since its saved step. |
 //! | `record`, `inventory` | What the store says about a job, and what the hosts' disks hold. |
 //! | `policy`, `scheduler` | Which job runs on which hosts: the interface, and the fair-share policy. |
 //! | `config` | What a coordinator is built from. |
@@ -26,6 +26,7 @@ mod api;
 mod cause;
 mod config;
 mod error;
+mod family;
 mod inventory;
 mod marks;
 mod newcomers;
@@ -50,6 +51,7 @@ pub use api::verify::Verification;
 pub use api::view::{HostState, HostView, JobState, JobView, Recovering};
 pub use config::CoordinatorConfig;
 pub use error::LeaderError;
+pub use family::Family;
 pub use marks::{Marks, SuspectSteps};
 pub use policy::{Claim, DiskUse, FIRST_ADMIN, Grant, Limits, LimitsChange, Offer, Policy};
 pub use record::{CachedFile, DesiredState, Recovery, Saved, StopMarker, Submission};

@@ -566,6 +566,17 @@ pub struct HostStatus {
     pub disk_free_bytes: Option<u64>,
     /// The size of the files that it keeps.
     pub stored_bytes: u64,
+    /// How often it was found faulty.
+    #[serde(default)]
+    pub findings: u32,
+}
+
+/// Which quarantine to end.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReadmitQuery {
+    /// The host's `findings`. If there have been more since, the answer is 409.
+    pub findings: Option<u32>,
 }
 
 /// What a user may do.

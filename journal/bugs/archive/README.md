@@ -79,7 +79,9 @@
 | [OP1, OP2, RC13](op1-op2-rc13-leftovers-of-a-restore.md) | The leftovers of a failed restore replaced or blocked a later job. |
 | [TC1](tc1-a-host-that-leaves-in-its-first-step.md) | A host that left in its first step was no contributor, so its job was never marked. |
 | [TC2](tc2-a-fork-from-before-a-dispute.md) | A fork that was made before a dispute never got its parent's mark. |
-| [TC3](tc3-a-prune-before-a-finding.md) | A prune removed the only index that a later finding could mark (open). |
+| [TC3](tc3-a-prune-before-a-finding.md) | A prune removed the only index that a later finding could mark. |
+| [UB1 to UB3](ub1-ub3-a-family-out-of-sight.md) | A dispute marked no relative that was archived or out of sight. |
+| [UB4](ub4-a-repeated-readmit.md) | A repeated `readmit` ended a later quarantine. |
 | [TC4](tc4-a-faulty-machine-under-another-id.md) | A quarantined spot machine trains again under another id. |
 | [TC6](tc6-a-third-failed-checksum.md) | The third host to fail a checksum in one job got no probation, and marked no other job. |
 | [OP10](op10-an-interrupted-copy-stayed.md) | A prune never removed an interrupted copy of a later step. |

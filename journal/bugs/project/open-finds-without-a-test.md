@@ -8,11 +8,7 @@ Those of the second table were shown on `4a595146`, and have not been run again.
 | Id | What happens | What is known |
 |---|---|---|
 | Seeds | Seeds 200112, 301118 and 301391 of `sim --notices` lose their newest state at the deadline. | [Two send a file to two hosts, and one commits a step late](../saving/links-that-idled-or-sent-twice.md). |
-| TF9b | After a refused deletion and a confirmed `resume`, an old store answers 404 while the order's holders are paused. | `status` should ask whether the record is witnessed. |
-| TF2 | In a pool of two, an order that got 503 is shown as confirmed, and later goes back. | Seeds 88040 and 88315 of 400 show the like for a token. The fallback to the head in `find_confirmed` is suspected. |
 | Ballots | A server on another store that has got its ballot may write to one disk beside a live leader. | This is from reading. Disks enforce no promise, and the exhaustive model has one term at a time. |
-| TA4 | `Trimtab-Revision` gives no 409 after the whole pool was rolled back. | It was not run again under ballots. |
-| TC3 | After a prune, a restored job is not marked for a host that its first pool finds faulty later. | [Its fix was undone](../archive/tc3-a-prune-before-a-finding.md). |
 
 ## Not yet worked on
 

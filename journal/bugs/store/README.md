@@ -93,4 +93,8 @@
 | [RC17](rc17-a-deposed-leaders-refusal.md) | A deposed leader said that the pool had gone back. |
 | [G12, G54](g12-g54-a-clone-of-the-store.md) | A clone of the store confirmed orders while the original's leader still answered. |
 | [RC11, RC12, G7, TA1, TA10](rc11-rc12-disks-that-were-not-heard.md) | A step was given up while its holders were only away. |
+| [UB5, UB5b](ub5-an-attempt-outranks-a-mark.md) | An order that got 503 outranked a later mark or failure. |
+| [TF2, TF9b](tf2-tf9b-the-head-passes-for-confirmed.md) | An attempt was shown while the hosts that could contradict it were away. |
+| [No id](a-shown-step-moves-off-a-full-disk.md) | A step that was shown moved off a full disk, and the job went back by one step. |
+| [TA4](ta4-a-rollback-goes-unnoticed.md) | `Trimtab-Revision` misses a rollback of the whole pool (open). |
 | [TF1 to TF9](tf1-attempts-in-an-old-store.md) | An attempt that got 503 won with an old store, and two faults of the new order of revisions (partly open). |

@@ -92,6 +92,8 @@ pub enum Defect {
     ComputesWrongly,
     /// Likewise, with a value that is not finite.
     ComputesNan,
+    /// In every unit, and each time in the same way, so that it never contradicts itself.
+    RepeatsAnError,
 }
 
 /// A part of a step. The runtime marks its start with a `tracing` event whose target is `phase`.

@@ -45,6 +45,10 @@ pub fn tamper(site: TamperSite, bytes: &mut [u8]) {
             }
             hardware.have_computed_wrongly.insert(life.node);
         }
+        (Some(Defect::RepeatsAnError), TamperSite::UnitResult) => {
+            bytes.as_chunks_mut::<4>().0.iter_mut().for_each(|value| value[2] ^= 64);
+            hardware.have_computed_wrongly.insert(life.node);
+        }
         _ => {}
     }
 }

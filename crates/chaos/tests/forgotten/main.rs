@@ -5,6 +5,7 @@ mod identity;
 mod known_issues;
 mod late_findings;
 mod majority;
+mod marks;
 mod orders;
 mod random;
 mod random_orders;

@@ -27,6 +27,7 @@ use trimtab_job::{ForkPoint, Job};
 use trimtab_numerics::NUMERICS_VERSION;
 use trimtab_protocol::replay::encode_job;
 
+use crate::Family;
 use crate::api::import::too_few;
 use crate::api::leader::Leader;
 use crate::api::reading::SavedStep;
@@ -174,6 +175,8 @@ impl Fork {
         let mut submission = Submission::new(user, job, (leader.term.config.platform.unix_time_s)());
         submission.kept_step = saved.is_kept().then_some(point.step);
         submission.marks = marks;
+        let parents = Family::of(&leader.term.state().jobs[&saved.manifest_id().job].record.submission);
+        submission.family = Some(parents.with_owner(user));
         submission.fork_requests = requests;
         manifest.submission = submission.for_first_manifests();
         let file = manifest.to_file(id.clone(), 0);

@@ -1,5 +1,6 @@
 //! What the HTTP API can ask of the leading server. All of it is methods of [`leader::Leader`].
 
+mod accusations;
 pub(crate) mod drops;
 mod family;
 pub(crate) mod fork;

@@ -1,10 +1,10 @@
 //! Suspect steps and readmission, as the API sees them. The findings themselves are in the register.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trimtab_checkpoint::{HostId, JobId};
 
-use crate::api::family;
+use crate::api::accusations;
 use crate::api::leader::Leader;
 use crate::api::sequencer::Subject;
 use crate::error::LeaderError;
@@ -17,7 +17,7 @@ impl Leader {
     pub async fn suspect_steps(&self, id: &JobId) -> Result<Vec<SuspectSteps>, LeaderError> {
         self.status(id)?;
         let quarantine = self.term.state().register.quarantine().clone();
-        let marks = family::marks_of(&self.term.state().jobs, id);
+        let marks = accusations::marks_of(&self.term.state(), id)?;
         let findings = quarantine.total_count() + marks.accused().len() as u32;
         let key =
             self.term.state().jobs[id].record.saved.as_ref().map(|it| (it.manifest.generation, findings));
@@ -50,10 +50,26 @@ impl Leader {
         self.term.state().register.quarantine().counts()
     }
 
-    /// Ends a host's quarantine or probation. Repeating the call changes nothing.
+    /// The hosts that jobs have accused, each with the [name](crate::Family::accusers) of its accuser.
+    pub fn accusations(&self) -> BTreeSet<(HostId, String)> {
+        accusations::all(&self.term.state().jobs)
+    }
+
+    /// Ends a host's quarantine or probation.
     pub async fn readmit(&self, id: &HostId) -> Result<(), LeaderError> {
+        self.readmit_after(id, u32::MAX).await
+    }
+
+    /// The same, unless it was found faulty more often than its administrator has `seen`. Repeating the call changes nothing.
+    pub async fn readmit_after(&self, id: &HostId, seen: u32) -> Result<(), LeaderError> {
         self.check_quorum()?;
         self.check_has_host(id)?;
-        self.change_register(Subject::Host(id.clone()), || true, Change::Readmit(id)).await
+        self.change_register(Subject::Host(id.clone()), || true, Change::Readmit(id, seen)).await?;
+        let state = self.term.state();
+        let quarantine = state.register.quarantine();
+        match quarantine.reason(id).or_else(|| quarantine.probation(id)) {
+            Some(why) => Err(LeaderError::Conflict(format!("host {id} was found faulty again: {why}"))),
+            None => Ok(()),
+        }
     }
 }

@@ -85,7 +85,7 @@ impl Leader {
         let mut found = Verification { step, history, ..Verification::default() };
         found.suspect = {
             let state = self.term.state();
-            let marks = super::family::marks_of(&state.jobs, id);
+            let marks = super::accusations::marks_of(&state, id)?;
             marks.suspects(saved.manifest(), |host| state.register.quarantine().count(host))
         };
         found.problems.extend(found.suspect.iter().map(SuspectSteps::to_string));

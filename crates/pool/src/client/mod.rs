@@ -21,8 +21,8 @@ use crate::api::{
     Archived, Credentials, DeleteQuery, DropsPage, DropsQuery, EXPECTED_HASH_HEADER, EXPORTED_STEP_HEADER,
     Estimate, ExportQuery, FieldsPage, FieldsQuery, ForkRequest, HostStatus, JobReport, JobStatus, LogsPage,
     LogsQuery, NewLimits, NewSequencer, NewUser, OptionalTicket, PruneQuery, Pruned, QueueEntry,
-    ROUNDED_BASE_HEADER, ReroutedPage, Reservation, RestoreQuery, Role, SpeedsQuery, StepsPage, StepsQuery,
-    Submission, Ticket, UserStatus, Verification, VerifyQuery, WAS_DELETED, by_id,
+    ROUNDED_BASE_HEADER, ReadmitQuery, ReroutedPage, Reservation, RestoreQuery, Role, SpeedsQuery, StepsPage,
+    StepsQuery, Submission, Ticket, UserStatus, Verification, VerifyQuery, WAS_DELETED, by_id,
 };
 use crate::sweep::{Sweep, SweepRun, proposed_id_suffix};
 use crate::token::{Token, random_hex};
@@ -308,7 +308,11 @@ impl Client {
 
     /// Lets a quarantined host train again.
     pub async fn readmit(&self, host: &str) -> Answer<HostStatus> {
-        self.ask(Method::DELETE, &["hosts", host, "quarantine"], QUICK).await
+        // No later attempt may end a quarantine that has begun since the first.
+        let findings = self.hosts().await?.iter().find(|known| known.id == host).map(|known| known.findings);
+        let call = Call { method: Method::DELETE, path: &["hosts", host, "quarantine"], timeout: QUICK };
+        let answer = self.transport.send(call, |request| request.query(&ReadmitQuery { findings })).await?;
+        Ok(serde_json::from_slice(&answer)?)
     }
 
     /// Forgets a host that is gone for good.

@@ -7,8 +7,8 @@ use trimtab_checkpoint::HostId;
 use trimtab_coordinator::{HostView, Leader};
 
 use super::Server;
-use super::error::{ApiError, Path, Reply};
-use crate::api::{Departure, HostStatus, User};
+use super::error::{ApiError, Path, Query, Reply};
+use crate::api::{Departure, HostStatus, ReadmitQuery, User};
 
 impl From<HostView> for HostStatus {
     fn from(view: HostView) -> Self {
@@ -25,6 +25,7 @@ impl From<HostView> for HostStatus {
             memory_bytes: view.info.map(|info| info.memory_bytes),
             disk_free_bytes: view.free_bytes,
             stored_bytes: view.stored_bytes,
+            findings: view.findings,
         }
     }
 }
@@ -82,17 +83,18 @@ async fn set_draining(
 }
 
 /// Let a quarantined host train again (administrators only)
-#[utoipa::path(delete, path = "/v1/hosts/{host}/quarantine", params(("host" = String, Path)), responses((status = OK, body = HostStatus)))]
+#[utoipa::path(delete, path = "/v1/hosts/{host}/quarantine", params(("host" = String, Path), ReadmitQuery), responses((status = OK, body = HostStatus)))]
 pub(super) async fn readmit(
     State(server): State<Server>,
     caller: User,
     Path(host): Path<String>,
+    Query(query): Query<ReadmitQuery>,
     headers: HeaderMap,
 ) -> Reply<HostStatus> {
     caller.must_be_admin()?;
     let (leader, id) =
         (server.leader_for(&caller, &headers)?, host.parse::<HostId>().map_err(ApiError::not_found)?);
-    leader.readmit(&id).await?;
+    leader.readmit_after(&id, query.findings.unwrap_or(u32::MAX)).await?;
     tracing::info!(by = caller.user, host, "readmitted");
     status_of(&leader, &id)
 }

@@ -31,7 +31,8 @@ pub(crate) enum Change<'a> {
     SetLimits(&'a str, LimitsChange),
     /// So many hosts are reserved for this job.
     Reserve(&'a JobId, usize),
-    Readmit(&'a HostId),
+    /// Unless it was found faulty more often than this.
+    Readmit(&'a HostId, u32),
     /// The next steps of this job will have their manifests on these hosts.
     RunBegins {
         job: &'a JobId,
@@ -119,8 +120,8 @@ impl State {
                 register.sharing.set_limits(user, change.apply(register.sharing.limits(user)));
             }
             Change::Reserve(job, hosts) => register.sharing.reserve(job, hosts),
-            Change::Readmit(host) => {
-                register.quarantine.readmit(host);
+            Change::Readmit(host, seen) => {
+                register.quarantine.readmit(host, seen);
                 self.order([Order::Announce]);
             }
             Change::RunBegins { job, mesh_id, manifest_holders } => {

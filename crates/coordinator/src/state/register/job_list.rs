@@ -241,6 +241,11 @@ impl JobList {
         self.present.range(range.clone()).chain(self.lost.range(range)).map(|(uid, _)| uid)
     }
 
+    /// The jobs that had a record when this list was made.
+    pub fn present(&self) -> impl Iterator<Item = &JobId> {
+        self.present.keys().filter(|uid| !self.is_abandoned(uid))
+    }
+
     /// The step that its record had reached, which is an earlier one if steps were lost.
     pub fn present_step(&self, id: &JobId) -> Option<u64> {
         self.present.get(id).map(|job| job.saved_step)

@@ -106,8 +106,9 @@ impl Quarantine {
         self.0.insert(host.clone(), findings);
     }
 
-    pub fn readmit(&mut self, host: &HostId) {
-        self.0.entry(host.clone()).and_modify(|findings| findings.is_readmitted = true);
+    /// Does nothing if `host` has more findings than were `seen`.
+    pub fn readmit(&mut self, host: &HostId, seen: u32) {
+        self.0.entry(host.clone()).and_modify(|findings| findings.is_readmitted |= findings.count <= seen);
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -165,11 +166,21 @@ mod tests {
             if change % 2 == 0 {
                 list.add(&host, &job, Sanction::Quarantine, "wrong".into())
             } else {
-                list.readmit(&host)
+                list.readmit(&host, u32::MAX)
             }
             list.merge(&old);
             old.merge(&list);
             assert_eq!([list.holds(&host), old.holds(&host)], [change % 2 == 0; 2]);
+        }
+    }
+
+    #[test]
+    fn a_repeated_readmission_ends_no_later_quarantine() {
+        let (host, job, mut list) = ("h1".parse().unwrap(), "job".parse().unwrap(), Quarantine::default());
+        for is_later in [false, true] {
+            list.add(&host, &job, Sanction::Quarantine, "wrong".into());
+            list.readmit(&host, 1);
+            assert_eq!(list.holds(&host), is_later);
         }
     }
 
@@ -207,7 +218,7 @@ mod tests {
             |list: &Quarantine| (list.probation(&host).is_some(), list.holds(&host), list.count(&host));
         list.add(&host, &job, Sanction::Probation, "damaged".into());
         assert_eq!(standing(&list), (true, false, 1));
-        list.readmit(&host);
+        list.readmit(&host, u32::MAX);
         assert_eq!(standing(&list), (false, false, 1));
         list.add(&host, &job, Sanction::Quarantine, "wrong".into());
         list.add(&host, &job, Sanction::Probation, "damaged".into());

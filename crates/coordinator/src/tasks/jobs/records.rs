@@ -1,7 +1,9 @@
 //! Reading and writing job records.
 //!
-//! Invariant: `State::jobs` mirrors the store. A record changes in memory only after its swap has succeeded, and
-//! the change has been [witnessed](crate::register::witness) or marked as waiting for that.
+//! Invariants:
+//! - `State::jobs` mirrors the store. A record changes in memory only after its swap has succeeded, and the change has been
+//!   [witnessed](crate::register::witness) or marked as waiting for that.
+//! - What the pool changes in a current submission is dated as a client's order is, and so outranks every earlier attempt.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use crate::record::{DesiredState, JobRecord, Saved, Submission};
 use crate::state::{Event, JobEntry};
 use crate::store::quota::Charge;
 use crate::store::{KEY_PREFIX, LockedKey, TermStore, job_files, swap_surely, uploads};
+use crate::tasks::register::publish;
 use crate::tasks::register::witness::witness;
 use crate::tasks::term::Term;
 
@@ -134,6 +137,15 @@ pub(crate) async fn update_on_request(
     write(term, id, None, Write::Request, change).await?
 }
 
+/// The same, for a submission that an earlier term has made, and which keeps its revision.
+pub(crate) async fn rebuild(
+    term: &Arc<Term>,
+    id: &JobId,
+    change: impl FnOnce(Option<&JobRecord>) -> Option<JobRecord>,
+) -> Result<bool, Deposed> {
+    write(term, id, None, Write::Rebuild, change).await?.map_err(|_| term.depose())
+}
+
 /// Takes back the job's saved step in favour of `saved`, if its record still `is_fenced`. No other change may lower its step.
 pub(crate) async fn withdraw(
     term: &Arc<Term>,
@@ -153,6 +165,7 @@ pub(crate) async fn withdraw(
 pub(crate) enum Write {
     Own,
     Request,
+    Rebuild,
     Withdrawal,
 }
 
@@ -171,7 +184,20 @@ pub(crate) async fn write(
         return Err(Deposed);
     }
     let old = term.state().jobs.get(id).map(|entry| entry.record.clone());
-    let Some(changed) = change(old.as_ref()) else { return Ok(Ok(false)) };
+    let Some(mut changed) = change(old.as_ref()) else { return Ok(Ok(false)) };
+    if kind == Write::Own
+        && old.as_ref().is_some_and(|old| old.submission.version < changed.submission.version)
+    {
+        if !term.state().register.has_published() {
+            // The newest revision may still be the one with which the last term has dated an attempt.
+            publish(term).await?;
+        }
+        let state = term.state();
+        // A record that may lack a confirmed order must not outrank that.
+        if state.jobs[id].live.is_current {
+            changed.submission.revision = changed.submission.revision.max(state.register.number());
+        }
+    }
     if let Some(old) = old.as_ref().filter(|_| !planted(Bug::NoFencing) && kind != Write::Withdrawal) {
         changed.assert_follows(old);
     }

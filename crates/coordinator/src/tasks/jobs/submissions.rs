@@ -169,7 +169,7 @@ async fn take_up(
         Some(record) if record.submission.age() >= submission.age() => None,
         Some(record) => Some(record.clone().with_submission(submission)),
     };
-    if records::update(term, id, adopt).await? {
+    if records::rebuild(term, id, adopt).await? {
         tracing::warn!(job = %id, "the metadata store was lost or has gone back; took the job from the hosts' disks");
         term.handle(Event::Adopted(id));
     }
@@ -200,7 +200,7 @@ pub(super) async fn restate_lost_order(
         // A deleted job has no job file to go on with.
         (is_lost && record.submission.desired_state != DesiredState::Delete).then_some(next)
     };
-    if !term.state().jobs[id].live.is_current && records::update(term, id, restate).await? {
+    if !term.state().jobs[id].live.is_current && records::rebuild(term, id, restate).await? {
         tracing::warn!(job = %id, "every copy of its newest submission is lost; took its state from the register");
     }
     Ok(())
