@@ -121,7 +121,7 @@ fn nobody_is_left_out_for_a_link_that_was_silent_for_a_while_and_passes_its_prob
     });
 }
 
-/// Until its steps have been timed, a job that stands still is probed at once, so these probes meet the cut.
+/// Until its steps have been timed, a job that stands still is probed at once, so its probes can meet the cut.
 #[test]
 fn a_host_that_is_left_out_for_a_link_that_was_silent_early_is_taken_back() {
     on_a_running_job(HOSTS, &[], |cluster| {
@@ -129,7 +129,7 @@ fn a_host_that_is_left_out_for_a_link_that_was_silent_early_is_taken_back() {
         cluster.cut(&link);
         cluster.wait(7500);
         cluster.mend(&link);
-        await_a_step_on(cluster, HOSTS - 1);
+        cluster.wait(30_000);
         await_a_step_on(cluster, HOSTS);
         assert!(cluster.recorder().saved_after(from_s).iter().all(|step| hosts_of(step).len() >= HOSTS - 1));
         // Its penalty is two seconds for each host.

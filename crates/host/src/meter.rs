@@ -65,7 +65,7 @@ impl Meter {
     }
 
     /// See [`Pulse::sync`].
-    fn sync_time(&self) -> Duration {
+    pub fn sync_time(&self) -> Duration {
         let calls = self.0.lock();
         calls.syncs.first().map_or(Duration::ZERO, Instant::elapsed).max(calls.latest_sync)
     }

@@ -46,6 +46,7 @@ pub(super) async fn report(
             compute,
             processor,
             disk: host.disk_meter.take(),
+            sync: host.disk_meter.sync_time(),
             is_poll_blocked,
             is_starting_python: host.engines.is_starting_python(),
             is_building_model: host.engines.is_building_model(),

@@ -70,6 +70,9 @@ pub struct Vitals {
     /// That process's own, which the host's [`Pulse`] does not count.
     #[serde(with = "Since::<16>")]
     pub traffic: Traffic,
+    /// As in [`Pulse`], for that process's own syncs.
+    #[serde(with = "Since::<18>")]
+    pub sync: Duration,
 }
 
 /// From a host to the leader.

@@ -247,6 +247,11 @@ impl Work {
         }
     }
 
+    /// How long a sync takes on its disk. Either the job's process or its `host` may be the only one that has one under way.
+    pub fn sync_s(&self, now: Instant, host: &Pulses) -> f64 {
+        self.recent.iter(now).last().map_or(host.sync, |vitals| vitals.sync.max(host.sync)).as_secs_f64()
+    }
+
     /// Its writes to a `holder` that does not train the job.
     pub fn writes_to(&self, now: Instant, holder: &HostId) -> Load {
         Load::of(self.recent.iter(now).filter_map(|vitals| {
@@ -295,6 +300,16 @@ impl Work {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_sync_counts_whichever_process_waits_for_it() {
+        for times in [[0, 9], [9, 0]] {
+            let ([own, of_host], now) = (times.map(Duration::from_secs), Instant::now());
+            let mut work = Work::default();
+            work.note(now, Vitals { sync: own, ..Vitals::default() });
+            assert_eq!(work.sync_s(now, &Pulses { sync: of_host, ..Pulses::default() }), 9.0);
+        }
+    }
 
     #[test]
     fn a_disk_is_not_slow_for_the_time_that_its_process_stood_still() {

@@ -325,7 +325,7 @@ fn readings(state: &State, job: &JobId, now: Instant) -> Vec<Reading> {
     let read = |((id, machine), work): (&(HostId, u32), &Work)| Reading {
         machine: *machine,
         disk: work.disk(now, state.hosts.get(id).map(|host| host.pulses.disk(now)).unwrap_or_default()),
-        sync_s: state.hosts.get(id).map_or(0.0, |host| host.pulses.sync.as_secs_f64()),
+        sync_s: state.hosts.get(id).map_or(0.0, |host| work.sync_s(now, &host.pulses)),
         compute: work.compute(now),
         processor_s: (!record.submission.job.runs_code()).then(|| work.processor_s(now)),
         timer_lag_s: state.hosts.get(id).map_or(0.0, |host| work.timer_lag_s(now, &host.pulses)),
