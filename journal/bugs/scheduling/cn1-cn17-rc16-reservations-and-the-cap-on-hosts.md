@@ -10,6 +10,8 @@
 
 A host that a job avoids for a fault is pressed on another job only if the first could not run at all. A job that waits because reservations hold all hosts of its size now says so.
 
-**Tests.** `a_job_that_needs_more_than_its_reservation_takes_turns`, `a_job_moves_to_idle_hosts_that_suit_it_if_another_needs_its_large_ones`, `a_reservation_takes_large_hosts_from_a_job_that_has_no_others`, `a_reservation_is_met_and_all_comes_to_rest_on_hosts_of_two_sizes` and `the_hosts_of_a_job_that_is_being_stopped_count_toward_its_users_cap`.
+The testers' random load then showed one more way, once in 2,600 reads: a user who was within a cap that had just been lowered to four went up to six. By reading, hosts that were on their way to one job arrived while another was still shrinking. A job now grows only if all its user's hosts stay within the cap.
+
+**Tests.** `a_host_that_is_on_its_way_waits_for_the_job_that_is_still_above_a_lowered_cap`, `a_job_that_needs_more_than_its_reservation_takes_turns`, `a_job_moves_to_idle_hosts_that_suit_it_if_another_needs_its_large_ones`, `a_reservation_takes_large_hosts_from_a_job_that_has_no_others`, `a_reservation_is_met_and_all_comes_to_rest_on_hosts_of_two_sizes` and `the_hosts_of_a_job_that_is_being_stopped_count_toward_its_users_cap`.
 
 **Cost.** A move costs the other job one hand-over, even if it has a reservation.

@@ -5,6 +5,7 @@
 //! - No job gets a host that is left out for it, and none that lacks the hosts for its copies keeps hosts from others.
 //! - A job that can run on the hosts that it has gets a new one only after `links` has verified it.
 //! - A job keeps its hosts for as long as `wind_down` lets it, and no other job gets them or its successor's meanwhile.
+//! - No job grows past its user's cap, not even onto hosts that were on their way when the cap was lowered.
 //! - While the pool gathers around a new leader, no job takes the hosts that another had under the last.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -111,6 +112,25 @@ impl State {
         }
     }
 
+    /// Leaves a job only those of the `ready` hosts that it has, while its user's other jobs have yet to make room for more.
+    fn keep_within_cap(&self, id: &JobId, ready: &mut Vec<HostId>) {
+        let JobEntry { record, live } = &self.jobs[id];
+        let user = &record.submission.user;
+        let Some(cap) =
+            self.register.sharing.limits(user).max_hosts.filter(|_| ready.len() > live.grant.len())
+        else {
+            return;
+        };
+        let others =
+            self.jobs.iter().filter(|(other, it)| *other != id && it.record.submission.user == *user);
+        if others.map(|(_, it)| it.live.grant.len()).sum::<usize>() + ready.len() > cap {
+            ready.retain(|host| live.grant.binary_search(host).is_ok());
+            if ready.len() < live.hosts_needed {
+                ready.clear();
+            }
+        }
+    }
+
     /// Takes each job as far toward its sorted hosts as it may go now.
     fn move_jobs_toward(&mut self, targets: BTreeMap<JobId, Vec<HostId>>, now: Instant) {
         let is_stranded = |live: &Live| live.interruption.is_some() && live.grant.is_empty();
@@ -126,8 +146,9 @@ impl State {
             waits.push(Wait { is_allowed, is_needed, is_early: false });
         }
         for ((id, target), mut wait) in targets.into_iter().zip(waits) {
+            let mut ready = ready_hosts(&self.jobs[&id].live, &target, &in_use);
+            self.keep_within_cap(&id, &mut ready);
             let entry = self.job(&id);
-            let mut ready = ready_hosts(&entry.live, &target, &in_use);
             let is_outgrown = entry.is_outgrown_by(&ready);
             wait.is_allowed &= !is_outgrown;
             wait.is_early = wait.is_allowed && !entry.is_worth_changing_to(&ready, now);
@@ -305,5 +326,31 @@ fn update_unsuitable(record: &JobRecord, live: &mut Live, hosts: &BTreeMap<HostI
         } else if let Some(refusal) = session.info.python.refusal(&record.submission.job) {
             live.unsuitable.entry(id.clone()).or_insert_with(|| (session.number, refusal.to_string()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::policy::LimitsChange;
+    use crate::state::Event;
+    use crate::state::register::Change;
+    use crate::state::tests::pool;
+
+    #[test]
+    fn a_host_that_is_on_its_way_waits_for_the_job_that_is_still_above_a_lowered_cap() {
+        let granted = [2, 3].map(|cap| {
+            let (mut state, [running, next]) = (pool(), ["j", "k"].map(|id| id.parse::<JobId>().unwrap()));
+            let (hosts, record) =
+                (Vec::from_iter(state.hosts.keys().cloned()), state.jobs[&running].record.clone());
+            let limits = LimitsChange { max_hosts: Some(Some(cap)), ..LimitsChange::default() };
+            state.handle(Event::Register(Change::SetLimits(&record.submission.user, limits)));
+            state.jobs.insert(next.clone(), JobEntry::new(record));
+            state.job(&running).live.grant = hosts[..2].to_vec();
+            state.job(&next).live.hosts_needed = 1;
+            state.move_jobs_toward([(next.clone(), hosts[2..].to_vec())].into(), Instant::now());
+            state.jobs[&next].live.grant.len()
+        });
+        assert_eq!(granted, [0, 1]);
     }
 }
