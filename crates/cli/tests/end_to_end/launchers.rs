@@ -266,10 +266,23 @@ fn a_fleet_that_stops_or_restarts_leaves_both_copies_on_its_stable_hosts() {
         if job == "preempted" {
             workspace.process("pool", "p0").kill();
         }
-        workspace.run(&format!("cluster {stop} --dir pool"));
+        // Here the spot host finds its disk again, and a restarted pool would drop the copies that this makes surplus.
+        output(&workspace, "scontrol", "update partition=all state=down");
+        let server = workspace.process("pool", "s0");
+        let (mut command, _results) = workspace.start(&format!("cluster {stop} --dir pool"));
+        if stop == "down" {
+            assert!(command.0.wait().unwrap().success());
+        } else {
+            let has_restarted = || output(&workspace, "squeue", "--noheader --format=%T").contains("PENDING");
+            wait_until("the pool to stop, and its hosts to be queued", || {
+                !is_alive(server.pid) && has_restarted()
+            });
+        }
         for disk in &disks[..2] {
             assert!(on_the_spot_host.iter().all(|it| shards(disk).contains(it)), "{job}: {disk:?}");
         }
+        output(&workspace, "scontrol", "update partition=all state=up");
+        assert!(command.0.wait().unwrap().success());
     }
     workspace.run("cluster down --dir pool");
 }
