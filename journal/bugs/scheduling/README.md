@@ -99,3 +99,4 @@
 | [CN1, CN17, RC16](cn1-cn17-rc16-reservations-and-the-cap-on-hosts.md) | Reservations grew or were not met, and a cap on hosts was passed. |
 | [CN2, CN6, CN9](cn2-cn6-cn9-ways-past-the-bounds-on-disk.md) | Forks, equal files, more copies and revoked users passed the bounds on disk, and sound jobs waited for good. |
 | [A long queue](a-long-queue-slowed-the-running-jobs.md) | Submissions to a long queue slowed the running jobs to a sixth. |
+| [A sync of the job](a-sync-that-only-the-job-waited-for.md) | A job stayed on slow disks if only its own process was syncing. |

@@ -21,7 +21,8 @@ The first column is an independent tester's, a model's, on other machines and wi
 | Twelve spot hosts get 25 s of notice | No line | | No line; the next generation began after 5 s | | 80, where it was all |
 | The only server stands still for 6 s | 42 s | 19 s | 20 s | 20.1 s | None, and **128 of the next step** |
 
-CLEAN
+All 19 steps of the last run had the digests of a run without faults, and so had the 10 and the 8 of two earlier runs. Over those 19 the busiest host had 1.26 times the mean load. All 128 microbatches of a step are in flight together, so the 80 are within that bound, but it says little.
+The three runs with faults and the two without took about 165 core-hours.
 
 ## What still misses 30 s
 
@@ -36,4 +37,4 @@ CLEAN
 ## Wrong guesses
 
 We expected the time after a fault to go into loading and into the new generation's start. That took 0.3 to 2 s, and the roll call 0.1 s. Nearly all of it went into finding the fault, and into a measure that waited for idle replicas.
-No sound host was set aside in about 45 steps with the shorter limits, but this job's turns move a tenth of abyss's bytes.
+No sound host was set aside in 48 steps with the shorter limits, but this job's turns move a tenth of abyss's bytes.
