@@ -92,6 +92,43 @@ fn partners_wait_for_a_host_that_restarts_even_if_its_notice_came_with_theirs() 
     }
 }
 
+#[test]
+fn partners_wait_for_a_receiver_that_restarts_with_a_part_of_their_state() {
+    on_a_job(&pool(3, 0), |cluster| {
+        pause(cluster);
+        let lacking =
+            |cluster: &Scripted<'_>| missing_on(cluster, [2]).iter().filter(|it| it.kind.is_state()).count();
+        let at_first = lacking(cluster);
+        narrow_links(cluster, 8);
+        take_back(cluster, &PAIR);
+        let has_a_shard = |cluster: &Scripted<'_>| {
+            saved_step(cluster).1.shards.iter().any(|it| cluster.files(2).contains_key(&it.file.to_string()))
+        };
+        cluster.poll_until("a shard has arrived", 5, has_a_shard);
+        assert!((1..at_first).contains(&lacking(cluster)), "the scene is not set");
+        take_back(cluster, &[2]);
+        await_exits(cluster, &[2]);
+        cluster.revive(2);
+        await_exits(cluster, &PAIR);
+        assert_eq!(missing_on(cluster, [2]), []);
+    });
+}
+
+/// This is among the known issues.
+#[test]
+#[should_panic(expected = "the step is lost")]
+fn partners_hand_over_to_receivers_whose_syncs_take_nine_seconds() {
+    on_a_job(&pool(5, 0), |cluster| {
+        pause(cluster);
+        (2..5).for_each(|host| assert!(cluster.set_ailing(host, Ailment::SlowDisk { sync_ms: 9000 }, true)));
+        take_back(cluster, &PAIR);
+        cluster.wait(NOTICE_MS);
+        cluster.disrupt(&PAIR, Disruption::Kill);
+        cluster.wait(30_000);
+        assert_eq!(missing_on(cluster, 2..5), [], "the step is lost");
+    });
+}
+
 /// All hosts of a job get their notices. One comes back with its disk, and its notice came so long before the others.
 fn restart_one_as_all_leave(ahead_ms: u64) {
     let scenario = Scenario { hosts_wanted: 3, ..pool(3, 0) };
@@ -494,7 +531,22 @@ fn a_log_that_only_spot_hosts_could_take_gets_a_stable_copy_later() {
     });
 }
 
-/// This and the next three are among the known issues.
+/// This and the next four are among the known issues.
+#[test]
+#[should_panic(expected = "the step is lost")]
+fn copies_to_receivers_that_lose_the_leader_are_not_sent_twice() {
+    on_a_job(&pool(5, 0), |cluster| {
+        pause(cluster);
+        narrow_links(cluster, 22);
+        take_back(cluster, &PAIR);
+        cluster.wait(1000);
+        let server = cluster.leader();
+        cluster.cut(&[(2, server), (server, 2), (3, server), (server, 3)]);
+        await_exits(cluster, &PAIR);
+        assert!(missing_on(cluster, 2..5).is_empty(), "the step is lost");
+    });
+}
+
 #[test]
 #[should_panic(expected = "the step is lost")]
 fn a_state_that_the_links_cannot_carry_within_a_notice_outlasts_its_holders() {

@@ -69,7 +69,7 @@ pub(super) fn awaiting_a_return(state: &State, inventory: &Inventory, receivers:
 }
 
 /// Of a pool whose hosts are all leaving, the stable one that goes first, since it may only be restarting. It lacks some state, and
-/// the others have all of its own. Either some job has no state on it, or its notice came before theirs.
+/// the others have all of its own. Either some job has no state on it, or the notices did not all come together.
 fn spare<'a>(state: &State, inventory: &'a Inventory) -> Option<&'a HostId> {
     let (mut counts, mut sole_holders, mut files) = (vec![0; inventory.hosts.len()], BTreeSet::new(), 0);
     let mut holders_of_jobs = BTreeMap::<&JobId, BTreeSet<usize>>::new();
@@ -83,11 +83,10 @@ fn spare<'a>(state: &State, inventory: &'a Inventory) -> Option<&'a HostId> {
     let notice_at = |host: usize| state.notice(id_of(host)).map(|it| it.began_at);
     let is_stable =
         |host: usize| state.hosts.get(id_of(host)).is_some_and(|it| it.tenure() == Tenure::Stable);
-    let last_notice_at = (0..counts.len()).filter_map(notice_at).max();
-    let stands_apart = |host: usize| {
-        holders_of_jobs.values().any(|holders| !holders.contains(&host))
-            || notice_at(host).map(|at| at + NOTICES_TOGETHER_WITHIN) < last_notice_at
-    };
+    let notices_at = || (0..counts.len()).filter_map(notice_at);
+    let are_apart = notices_at().min().map(|at| at + NOTICES_TOGETHER_WITHIN) < notices_at().max();
+    let stands_apart =
+        |host: usize| are_apart || holders_of_jobs.values().any(|holders| !holders.contains(&host));
     let fit = (0..counts.len())
         .filter(|&it| is_stable(it) && counts[it] < files && !sole_holders.contains(&it) && stands_apart(it));
     fit.min_by_key(|&host| (counts[host] > 0, notice_at(host))).map(id_of)
