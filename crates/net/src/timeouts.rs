@@ -26,7 +26,7 @@ impl Timeouts {
 
     /// One connection may carry nothing for this long while its peer answers on others. It is then taken to be broken.
     pub const fn starvation(self) -> Duration {
-        self.quarters(24)
+        self.quarters(21)
     }
 
     /// For a peer whose process answers, but has not joined the mesh yet.
@@ -73,9 +73,10 @@ mod tests {
     }
 
     #[test]
-    fn a_dead_link_and_a_broken_connection_are_found_and_probed_within_30_s() {
+    fn a_dead_link_and_a_broken_connection_are_found_within_30_s() {
         let timeouts = Timeouts::DEFAULT;
         assert_eq!((timeouts.silence() + timeouts.call()).as_secs(), 9);
-        assert!((timeouts.starvation() + timeouts.call()).as_secs() < 30);
+        // The file client's idle connections may be broken too.
+        assert!((timeouts.starvation() + timeouts.silence()).as_secs() < 30);
     }
 }

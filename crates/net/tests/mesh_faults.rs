@@ -158,29 +158,32 @@ async fn a_member_that_never_joins_is_given_up_on_and_a_dead_one_sooner() {
 
 #[tokio::test(start_paused = true)]
 async fn only_first_contact_in_a_large_mesh_may_be_slow() {
-    let (network, names) = (Flawed::default(), (0..64).map(|rank| rank.to_string()).collect::<Vec<_>>());
-    let hosts =
-        Hosts::listening(network.clone(), &names.iter().map(String::as_str).collect::<Vec<_>>()).await;
-    network.slow_to_connect.store(true, Relaxed);
-    let count_in = async |id| {
-        let meshes: Vec<Mesh> = (0..64).map(|rank| hosts.join_mesh(id, rank)).collect();
-        join_all(meshes.iter().map(|mesh| count(mesh.communicator(0)))).await
-    };
-    assert_eq!(count_in(1).await, [Ok(64); 64]);
+    for size in [64, 128] {
+        let (network, names) =
+            (Flawed::default(), (0..size).map(|rank| rank.to_string()).collect::<Vec<_>>());
+        let hosts =
+            Hosts::listening(network.clone(), &names.iter().map(String::as_str).collect::<Vec<_>>()).await;
+        network.slow_to_connect.store(true, Relaxed);
+        let count_in = async |id| {
+            let meshes: Vec<Mesh> = (0..size).map(|rank| hosts.join_mesh(id, rank)).collect();
+            join_all(meshes.iter().map(|mesh| count(mesh.communicator(0)))).await
+        };
+        assert_eq!(count_in(1).await, vec![Ok(size as i64); size]);
 
-    sleep(seconds(1)).await;
-    let started = Instant::now();
-    assert!(count_in(2).await.iter().all(Result::is_err));
-    assert!(started.elapsed() < seconds(9), "{:?}", started.elapsed());
+        sleep(seconds(1)).await;
+        let started = Instant::now();
+        assert!(count_in(2).await.iter().all(Result::is_err));
+        assert!(started.elapsed() < seconds(9), "{:?}", started.elapsed());
 
-    sleep(seconds(60)).await;
-    assert_eq!(count_in(3).await, [Ok(64); 64]);
+        sleep(seconds(60)).await;
+        assert_eq!(count_in(3).await, vec![Ok(size as i64); size]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_silent_peer_is_waited_for_only_while_it_echoes_in_a_mesh_of_any_size() {
     for (size, echoes_for, wait) in
-        [(2, 0, 5..9), (128, 0, 5..9), (2, 12, 15..20), (2, 99, 23..27), (128, 99, 23..27)]
+        [(2, 0, 5..9), (128, 0, 5..9), (2, 12, 15..20), (2, 99, 20..24), (128, 99, 20..24)]
     {
         let (network, names) = (Flawed::default(), Vec::from_iter((0..size).map(|rank| rank.to_string())));
         let hosts =

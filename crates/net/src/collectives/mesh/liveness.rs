@@ -8,8 +8,8 @@ use crate::Timeouts;
 
 /// The ticks in [`Timeouts::silence`].
 pub(super) const TIMEOUT_TICKS: u32 = 12;
-const STARVATION_TICKS: u32 =
-    TIMEOUT_TICKS * (Timeouts::DEFAULT.starvation().as_secs() / Timeouts::DEFAULT.silence().as_secs()) as u32;
+const STARVATION_TICKS: u32 = TIMEOUT_TICKS * Timeouts::DEFAULT.starvation().as_secs() as u32
+    / Timeouts::DEFAULT.silence().as_secs() as u32;
 const PING_TICKS: u32 = 3;
 const ECHO_TICKS: u32 = 5;
 /// Ten seconds by default: well within the time for which networks remember an idle path.
