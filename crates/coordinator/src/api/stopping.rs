@@ -22,6 +22,8 @@ impl Leader {
     pub async fn evacuate_spot_hosts(&self) {
         let evacuate = async {
             let (mut last_bytes, mut grown_at) = (0, Instant::now());
+            // The copies are counted late in a repair pass, so only the second from now on shows that the count is current.
+            let (mut passes, mut pass_began_at) = (0, Instant::now());
             while grown_at.elapsed() < STANDSTILL_MAX {
                 // One may join at any moment, and be given copies.
                 let unwarned = {
@@ -35,7 +37,12 @@ impl Leader {
                     self.term.handle(Event::Heard(host, FromHost::Leaving(NOTICE)));
                     self.term.handle(Event::HandOverIsBehind(host));
                 }
-                if is_evacuated(&self.term.state()) {
+                if let Some(at) = self.term.collected_as_of.lock().filter(|&at| at > pass_began_at) {
+                    (passes, pass_began_at) = (passes + 1, at);
+                }
+                if passes < 2 {
+                    self.term.repair.notify_one();
+                } else if is_evacuated(&self.term.state()) {
                     return true;
                 }
                 let bytes = stable_bytes(&self.term.state());
