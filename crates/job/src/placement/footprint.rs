@@ -91,13 +91,16 @@ pub fn footprint(job: &Job, hosts: usize) -> Footprint {
         false => of_fullest(plan.state_bytes),
     };
     let most = fullest.saturating_add(margin);
+    // That pin also holds the step before, which the job may be done with if it saves faster than the pass lists.
+    let beside_a_reader =
+        plan.pinned_bytes().saturating_add(if plan.has_log() { 0 } else { plan.state_bytes });
     Footprint {
         parameters: model.sum(|chunk| chunk.parameters as u64) - spec.unexported_values(),
         memory: least_memory(&memory, hosts),
         disk_used_bytes: state_disk_bytes[1]
             .saturating_add(spec.forced_drops_disk_bytes(hosts) / hosts as u64),
         disk_bytes: usual.saturating_add(usual / 3).max(most),
-        disk_pinned_bytes: most.saturating_add(of_fullest(plan.pinned_bytes())),
+        disk_pinned_bytes: most.saturating_add(of_fullest(beside_a_reader)),
         disk_after_loss_bytes,
     }
 }
