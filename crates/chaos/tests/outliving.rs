@@ -231,7 +231,7 @@ fn a_failed_link_between_a_pass_and_its_commit_does_not_cost_the_step() {
 #[test]
 fn a_host_with_a_notice_hands_in_its_sums_and_goes_long_before_the_step_ends() {
     let clean = clean_digests();
-    (0..4u64).into_par_iter().for_each(|seed| {
+    let had_sums = (0..4u64).into_par_iter().filter(|&seed| {
         let recomputed = [NOTICE_MS, 0].map(|notice_ms| {
             let outcome = run_at(seed, 1500, |cluster| {
                 cluster.wait(8000);
@@ -247,8 +247,12 @@ fn a_host_with_a_notice_hands_in_its_sums_and_goes_long_before_the_step_ends() {
             );
             outcome.recomputed
         });
-        assert!(recomputed[0] < recomputed[1], "seed {seed}: {recomputed:?}");
+        // A host whose sudden loss costs nothing had no sums to hand in.
+        let had_sums = recomputed[1] > 0;
+        assert!(!had_sums || recomputed[0] < recomputed[1], "seed {seed}: {recomputed:?}");
+        had_sums
     });
+    assert!(had_sums.count() >= 3, "too few seeds have set the scene");
 }
 
 #[test]

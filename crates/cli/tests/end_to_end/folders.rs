@@ -190,6 +190,10 @@ fn a_restored_machine_with_half_of_the_hosts_answers_nothing_until_the_others_ar
     let machine = machine.map(|process| workspace.process("pool", &process.id));
     let server = &machine[0].address;
     workspace.listing("pool").processes.iter().for_each(Process::kill);
+    // The supervisor is gone too, so another pool could take these ports.
+    let others = ["h2", "h3"].map(|id| workspace.process("pool", id));
+    let ports =
+        others.each_ref().map(|it| wait_for("the port", || std::net::TcpListener::bind(&it.address).ok()));
     for process in &machine {
         fs::remove_dir_all(&process.dir).unwrap();
         copy(&workspace, &process.id, process.dir.to_str().unwrap());
@@ -201,7 +205,8 @@ fn a_restored_machine_with_half_of_the_hosts_answers_nothing_until_the_others_ar
         std::net::TcpStream::connect(server).is_ok() && ask("/v1/hosts") == 200
     });
     assert_eq!(ask("/v1/jobs"), 503);
-    let _others = ["h2", "h3"].map(|id| workspace.process("pool", id).start_by_hand(&workspace));
+    drop(ports);
+    let _others = others.each_ref().map(|process| process.start_by_hand(&workspace));
     assert_eq!(workspace.run("user list --dir pool").len(), 1);
 }
 
