@@ -140,3 +140,5 @@
 | [TK3](tk3-a-hand-over-waited-for-each-sync.md) | A hand-over waited for each of its receivers' syncs. |
 | [OP4, OP5](op4-op5-admitted-jobs-that-stood-still.md) | An admitted job stood still while it was archived, or at its last step. |
 | [Kept steps](manifests-grow-with-the-kept-steps.md) | The manifests of kept steps grow with the square of their number. |
+| [Six hand-overs](six-hand-overs-that-were-lost-after-the-fixes.md) | Partners left a receiver that restarted with a part of their state. Five other lost hand-overs are open. |
+| [An old count](a-stop-that-trusted-an-old-count.md) | A fleet was stopped on an old count of its copies. |

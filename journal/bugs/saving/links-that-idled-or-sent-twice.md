@@ -12,7 +12,7 @@
 | Files that spot hosts had taken were sent by the leavers again when a stable host returned. | The spot hosts send them. | `what_spot_hosts_have_taken_goes_from_them_to_a_stable_host_that_returns` |
 | A partner that was missing from the first inventory did not count as a holder of the copies under way, and sent older steps. Three of 2,000 fresh seeds showed this after the other fixes. | It counts from the next inventory on. | `a_partner_that_is_listed_late_helps_before_it_sends_anything_less_urgent` |
 
-**Still open.** One more of those seeds, 200,112, loses its state. Receivers that have lost the leader go on reading, and the leader orders the same files for another host. It cannot reach the first ones, so the sender would have to choose between them. We had no time to try that. An expected failure [waits as a patch](receivers-that-lose-the-leader.patch), and has not been run.
+**Still open.** One more of those seeds, 200,112, loses its state. Receivers that have lost the leader go on reading, and the leader orders the same files for another host. It cannot reach the first ones, so the sender would have to choose between them. We had no time to try that. The expected failure is `copies_to_receivers_that_lose_the_leader_are_not_sent_twice`.
 
 Two of the next 2,000 fresh seeds, from 300,000 on, lost their newest state. In 301,118 the servers were cut off, and a slow copy was repeated to another host while the first went on. In 301,391 the leavers' syncs took 10 s. Step 13 entered the record 20 s after the notices, and only step 12 had been handed over. By the log, its commit had begun before them, so a hand-over should count a step whose commit is under way.
 

@@ -9,4 +9,4 @@
 **Fix.** The job's process reports the time of its syncs too, from protocol 18 on, and the leader takes the longer of the two.
 
 **Tests.** `a_sync_counts_whichever_process_waits_for_it` forces the case. `a_job_leaves_slow_disks_in_time_although_only_its_own_process_waits_for_one` is a plain test now, with its two old seeds and twenty more in place of the search.
-No seed showed the bug just before the fix, so those seeds do not show that it works, and another cause of such a wait is not ruled out.
+All 690 passed once after the fix. But the search just before it was ended early and had found nothing, so they do not prove that it was this fix which cured them.

@@ -6,7 +6,7 @@
 
 **Fix.** A peer is now judged by what it answers, in a job of any size.
 
-- A mesh whose link has been silent for 2.5 s asks the peer for an echo on a new connection, in full packets, as the file client already did. It gives up 6 s after the last answer of either kind, and after 24 s in any case, since a mesh cannot replace a link.
+- A mesh whose link has been silent for 2.5 s asks the peer for an echo on a new connection, in full packets, as the file client already did. It gives up 6 s after the last answer of either kind, and after 21 s in any case, since a mesh cannot replace a link.
 - The file client's longer patience, its second loop of retries and its second round of reads are deleted. An echo no longer takes an idle connection, which may have starved too.
 - A call to a known peer has 6 s again.
 - A reported link gets a probe of 3 s. The other pairs of a very large job keep their 15 s, which are spent only if one of them is slow.
@@ -22,10 +22,10 @@ On 128 machines the generation then ended 10.5 s after the cut. [The runs](../..
 |---|---|
 | `a_stable_host_that_gets_no_byte_for_twenty_seconds_of_a_turn_costs_only_those` | It stood for congestion with a cut of all links, which no rule can tell from a dead host in 6 s. Its assertion now holds for starved connections, and the cut stays as a test in which at most that host is left out, with the clean digests. |
 | `a_very_large_mesh_waits_longer_for_a_silent_peer` | It is replaced by the first test above. |
-| `a_very_large_mesh_waits_as_long_for_a_call_to_a_peer_that_it_knows` | It is deleted. `only_first_contact_in_a_large_mesh_may_be_slow` states the rule for every size. |
+| `a_very_large_mesh_waits_as_long_for_a_call_to_a_peer_that_it_knows` | It is deleted. `only_first_contact_in_a_large_mesh_may_be_slow` states the rule, with 64 and 128 hosts. |
 | `a_late_host_is_tried_again_and_one_that_has_left_delays_no_read` | It keeps its second half. |
 
-**Cost.** A connection that is broken for good, while new ones work, now holds up a small job for 24 s in place of 6.
+**Cost.** A connection that is broken for good, while new ones work, now holds up a small job for 21 s in place of 6. We first gave it 24 s, and a tester, a model, then saw 31 s without a saved step, since the file client's idle connections were broken too and cost 6 s more. That case was not run again with 21 s.
 
 **What is left.** Nothing bounds what a receiver takes in on the mesh; the file service gives turns. Listings, the stop of a process and the watchdog still grow with the job, but they wait for hosts that are known to live.
 abyss itself has not run with the 6 s, and it is the job whose turns fired them.

@@ -20,3 +20,4 @@
 | [destroying-released-hosts](destroying-released-hosts.md) | A nemesis of its own drains hosts, gives them notice, and spares no copy on those that the pool has released. |
 | [sharing-the-machine-among-tests](sharing-the-machine-among-tests.md) | Build once, run Rust under nextest, and give the steps with deadlines cores of their own. |
 | [Changed tests](tests-changed-with-the-five-rules.md) | An independent check of the tests that changed with the fixes of hand-overs, the register and large jobs. |
+| [Changed tests, again](tests-changed-with-timeouts-and-storms.md) | An independent check of the tests that changed with the timeouts, the storms and the pool. |

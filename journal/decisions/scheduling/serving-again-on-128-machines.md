@@ -38,3 +38,8 @@ The three runs with faults and the two without took about 165 core-hours.
 
 We expected the time after a fault to go into loading and into the new generation's start. That took 0.3 to 2 s, and the roll call 0.1 s. Nearly all of it went into finding the fault, and into a measure that waited for idle replicas.
 No sound host was set aside in 48 steps with the shorter limits, but this job's turns move a tenth of abyss's bytes.
+
+## A thousand hosts as processes
+
+They need about 53 GB and all cores, so they ran on one VM of 32 cores, with the same build: `bench/pool/many_hosts.py --hosts 1000 --minutes 5 --tokens 8192000`. That job spreads its experts, and has no whole layers.
+With one loss and one join a minute it kept 84% of its clean goodput, with steps of 34 s and 9.6 s for each loss and join. No host was set aside, and all 9 digests that were compared were equal. That is one run of five minutes.
